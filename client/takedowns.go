@@ -13,7 +13,7 @@ const MaxReasonBytes = 2000
 
 // The values of Takedown.State.
 const (
-	// TakedownPending means that the content is deleted and blocked, but names remain or a gateway has not confirmed.
+	// TakedownPending means that the content is blocked, but names remain, a gateway has not confirmed, or Receipt.AwaitsRequest is set.
 	TakedownPending = "pending"
 	// TakedownComplete means that no name or version has the content, and no gateway can serve it.
 	TakedownComplete = "complete"
@@ -66,6 +66,9 @@ type Receipt struct {
 	PendingHolders []Copy `json:"pending_holders"`
 	// MayHaveUnrecordedHolders is set if the catalog has had an accepted loss, so that PendingHolders may lack peers.
 	MayHaveUnrecordedHolders bool `json:"may_have_unrecorded_holders,omitempty"`
+	// AwaitsRequest is set for a takedown from before an accepted loss that blocks the content, but keeps its file or names.
+	// It is pending until a client repeats or lifts it.
+	AwaitsRequest bool `json:"awaits_request,omitempty"`
 }
 
 // TakedownPage is the body of GET /v1/takedowns.

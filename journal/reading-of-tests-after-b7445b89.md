@@ -68,3 +68,5 @@ The same tester read the tests that `a04b379d` changed.
 | `TestInheritedTakedownKeepsUploadOfInheritedGeneration` | It was an expected failure. | Stricter |
 | `TestRecoverRestoresTakedownThatNoLeaderResumes` | No | **Weaker.** It required the block, and now requires that the recorded file is served until the takedown is repeated. That is the fix's cost, and `TestInheritedTakedownBlocksRecordedFile` keeps the old requirement as an expected failure. |
 | `TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover` | No | Narrower: it uses an unrecorded file. |
+
+Since [the lift is gone](bugs/takedown-lifted-by-nobody.md), both tests require the block of a recorded file again. Its copies go only with the repetition.

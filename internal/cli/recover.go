@@ -92,6 +92,7 @@ func describeRecovery(report *operator.RecoveryReport) string {
 		{report.UnverifiedFiles, "files could not be read back and verified"},
 		{report.DuplicateFiles, "files keep unrecorded copies until their recorded generations have enough; run recover again later"},
 		{report.BlockedFiles, "files are blocked by takedowns from before the loss; lift or repeat each, and run recover again"},
+		{report.SuspendedTakedowns, "takedowns from before the loss block recorded files or names; lift or repeat each, and run recover again"},
 		{report.UnreferencedNames, "names were given their missing references"},
 	} {
 		if line.count > 0 {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -78,7 +79,10 @@ func (f *takedownFlags) runTakedown(ctx context.Context, command *cobra.Command,
 	if err == nil {
 		err = printReceipt(ctx, command, archive, receipt)
 	}
-	if err == nil && receipt.State == client.TakedownPending {
+	if err == nil && receipt.AwaitsRequest {
+		err = cliutil.WithExitCode(cliutil.ExitUnavailable, errors.New("the takedown is from before an accepted loss, and blocks the content without removing it; "+
+			"repeat it with --reason, or use --lift if it was lifted in the lost time"))
+	} else if err == nil && receipt.State == client.TakedownPending {
 		err = cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("the takedown is pending: %d shards still have names, and %d gateways have not confirmed; "+
 			"it finishes once those are back, or after holdfast gateways remove", receipt.PendingShardCount, len(receipt.PendingGateways)))
 	}

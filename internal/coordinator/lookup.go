@@ -97,7 +97,8 @@ func (c *coordinator) readLocation(group *consensus.Group, fileID []byte) (*wire
 		response.File = &wire.FileEntry{FileId: fileID, Generation: file.Generation, SealedSize: file.SealedSize}
 		response.PeerIds, response.OtherPeerIds = found.Holders[:found.RecordedCount], found.Holders[found.RecordedCount:]
 		response.StableHolders = found.StableHolders
-		return nil
+		response.IsBlocked, err = catalog.IsFileSuspended(reader, shard.GetMeta(), fileID)
+		return err
 	})
 }
 

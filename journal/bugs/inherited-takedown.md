@@ -14,7 +14,7 @@
 - Every shard resumes all its takedowns after a loss, or when it then reaches catalog version 5. `recover` spreads them before it adopts a file.
 - A blocking state starts again in the file's shard, so every gateway confirms it anew.
 - A command says whether a client has requested it. Only such a one records a delete of the unrecorded copies.
-- Any other deletes no committed file. If the shard has one, the takedown ends as lifted, because the catalog cannot hide a recorded file. At first it [deleted an inherited generation](resumed-takedown-deleted-uploads.md).
+- Any other [removes nothing](takedown-lifted-by-nobody.md). At first it [deleted an inherited generation](resumed-takedown-deleted-uploads.md), and then it ended as lifted if the shard had the file.
 - The leader answers that a blocked file is absent. For outages, gateways get a bound that is revocable: it ends with the first load that omits it.
 
 **Rejected.** Starting again within the loss's own command: the higher number would override a lift that another shard has kept. An ordinary bound: gateways keep it, so a file recovered after the lift would be unreadable in every outage.
@@ -29,15 +29,8 @@ Below catalog version 5, a file's shard refuses a takedown that it has lost, so 
 
 A takedown that no shard has kept must be repeated, like any change of the lost time.
 
-**A file on record.** Its takedown ends as lifted until the operator repeats it (`TestInheritedTakedownBlocksRecordedFile`). A fix needs a state that hides a recorded file and its names without deleting them.
-Until the resumption, the older shards also accept uploads of the content, with the same result. A leader resumes about three takedowns a second: 30 seconds after a loss with 1,500, a model tester's uploads lifted 52 of 100.
+**The time until the resumption.** The older shards serve and accept the content until then. A leader resumes about three takedowns a second: 30 seconds after a loss with 1,500, a model tester's uploads of 52 of 100 were accepted.
 `recover` spreads them without waiting for the gateways, so the manual runs it before the credentials resume.
-
-**Names of an unrecorded file.** A restore restarts a takedown under the next number. If a second restore mixes that state with a history that has the lift, and the file's shard lacks the file, the takedown blocks,
-and the other shards remove the names that followed the lift (`TestRenumberedTakedownKeepsNameOfUnrecordedFile`). Comparing the two states' `start` was rejected by argument: a client's repetition keeps `start` too, and must remove the names.
 
 **A shard that alone has had a loss.** The other shards mark nothing, so no leader resumes a finished takedown that it lacks. `recover` at first skipped those too, and adopted the file. It now spreads every takedown whose latest state any shard lacks, at no further read.
 Until then, or until the receipt is read, the shard serves the content (`TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover`). Both tests commit shard 0's record directly, after a loss of all shards. No run has made only one shard lose its history.
-
-**A repetition at a gateway of the fourth release.** That gateway sends it like a resumption, so an upgraded leader lifts the takedown of a recorded file, and keeps an unrecorded one's copies. A model tester showed both on real processes; `f7709667` alone removes everything.
-No fix was tried (`TestRepeatedTakedownAtEarlierGatewayAfterLossRemovesCopies`). The leader could refuse an earlier gateway's command instead of lifting.

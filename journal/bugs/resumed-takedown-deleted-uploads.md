@@ -9,7 +9,7 @@
 **Fix.** A takedown that no client has requested since the loss deletes no committed file. If the file's shard has the file, the takedown ends as lifted there, before any other shard gets it, so none removes a name.
 A client's request that such a lift overtakes starts the takedown again.
 
-**Cost.** Content whose takedown its own shard has lost is served again until the operator repeats the takedown. It is listed as lifted. See [what remains](inherited-takedown.md#what-remains).
+**Cost.** Content whose takedown its own shard has lost is served again until the operator repeats the takedown. It is listed as lifted. [A later fix](takedown-lifted-by-nobody.md) replaced that lift with a block.
 
 **Tests.** `TestTakedownResumedByUpgradeKeepsRecordedFile`, `TestRenumberedTakedownKeepsUploadAfterLift`, `TestTakedownRequestThatResumptionOvertakesDeletesFile` and `TestInheritedTakedownKeepsUploadOfInheritedGeneration`, which fail without the fix.
 The tests that expected the delete of a recorded file now expect the lift, or use an unrecorded file.

@@ -68,13 +68,15 @@ type RecoveryReport struct {
 	DuplicateFiles   int64 `json:"duplicate_files"`
 	// BlockedFiles are refused by a takedown from before the loss, which may have been lifted in the lost time.
 	BlockedFiles int64 `json:"blocked_files"`
+	// SuspendedTakedowns are such takedowns whose file or names are on record. They are pending until a client repeats or lifts them.
+	SuspendedTakedowns int64 `json:"suspended_takedowns"`
 	NameReport
 	FirstRecoveredFiles []RecoveredFile `json:"first_recovered_files,omitempty"`
 }
 
-// IsComplete reports whether everything that the online peers have is recorded.
+// IsComplete reports whether everything that the online peers have is recorded, and no takedown awaits a request.
 func (r *RecoveryReport) IsComplete() bool {
-	return r.PeersFailed+r.UnconfirmedFiles+r.UnverifiedFiles+r.DuplicateFiles+r.BlockedFiles == 0
+	return r.PeersFailed+r.UnconfirmedFiles+r.UnverifiedFiles+r.DuplicateFiles+r.BlockedFiles+r.SuspendedTakedowns == 0
 }
 
 // peerOutcome is what a run achieved for a peer. A higher value replaces a lower one.

@@ -178,6 +178,10 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	if !HasGeneration(file) || file.VolumeId != command.VolumeId || file.Generation != command.Generation {
 		return reject(link.CodeAborted, "generation %d of volume %016x was aborted or deleted", command.Generation, command.VolumeId)
 	}
+	isSuspended, err := IsFileSuspended(t.batch, t.meta, command.FileId)
+	if t.fail(err); isSuspended {
+		return reject(link.CodeAborted, "the file was taken down")
+	}
 	volume := t.getVolume(file.VolumeId)
 	var synced []uint32
 	var groups []int32

@@ -37,11 +37,13 @@ type testShard struct {
 	db *pebble.DB
 }
 
-func openTestShard(t fataler) *testShard {
+func openTestShard(t fataler) *testShard { return openTestShardWithIndex(t, 0) }
+
+func openTestShardWithIndex(t fataler, index uint32) *testShard {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	requireSuccess(t, err)
 	batch := db.NewBatch()
-	requireSuccess(t, SeedShard(batch, 0, &wire.Directory{Epoch: 1, Settings: &wire.Settings{Target: 3, Spare: testCopyLimit - 3}}))
+	requireSuccess(t, SeedShard(batch, index, &wire.Directory{Epoch: 1, Settings: &wire.Settings{Target: 3, Spare: testCopyLimit - 3}}))
 	requireSuccess(t, batch.Commit(nil))
 	shard := &testShard{NewShard(), t, db}
 	requireSuccess(t, shard.Load(db))

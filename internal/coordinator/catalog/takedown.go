@@ -95,27 +95,22 @@ func (t *shardTransaction) setTakedown(command *wire.SetTakedown) error {
 	followsLoss := isFileShard && t.hasCatalogVersion5() && t.meta.History.GetRollbackTimeMs() != 0
 	if previous.Follows(next) {
 		// A resumption can overtake a client's request, which must still delete the file and its unrecorded copies.
-		switch {
-		case !followsLoss || !command.IsRequested:
-			return nil
-		case previous.IsBlocking():
-			next = previous
-		case t.isLiftedByLoss(previous):
-			next = t.restartTakedown(previous, true)
-		default:
+		if !followsLoss || !command.IsRequested || !previous.IsBlocking() {
 			return nil
 		}
+		next = previous
 	}
-	if followsLoss && next.IsBlocking() && t.isInheritedTakedown(record, next, command.IsRequested) {
-		next = t.restartTakedown(next, command.IsRequested)
+	if followsLoss && next.IsBlocking() && t.needsRestart(record, next, command.IsRequested) {
+		next = restartTakedown(next, command.IsRequested)
 	}
 	if next.Follows(previous) {
-		record.Takedown, record.NeedsGateway, record.HasNames = next, isFileShard, next.IsBlocking() && t.mayHaveNames(next.FileId)
-		record.PrecedesLoss = false
+		hasNames, isInherited := next.IsBlocking() && t.mayHaveNames(next.FileId), next.IsInherited && t.hasCatalogVersion5()
+		record.Takedown, record.NeedsGateway, record.PrecedesLoss = next, isFileShard, false
+		record.HasNames, record.AwaitsRequest = hasNames && !isInherited, hasNames && isInherited
 		switch {
 		case !isFileShard || !next.IsBlocking() || next.Number == previous.GetNumber():
-		case followsLoss && !command.IsRequested:
-			t.deleteRecordedGeneration(record)
+		case isInherited:
+			t.suspendBlockedFile(record)
 		default:
 			t.deleteBlockedFile(record)
 		}

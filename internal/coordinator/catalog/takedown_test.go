@@ -235,9 +235,7 @@ func TestInheritedTakedownKeepsUploadSinceLoss(t *testing.T) {
 		commit.SyncedPlacements = append(commit.SyncedPlacements, holder.Placement)
 	}
 	requireSuccess(t, shard.execute(commit).Err)
-	if record := shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE); record.Takedown.IsBlocking() || !shard.GetVolume(file.VolumeId).Live.Contains(file.Generation) {
-		t.Errorf("the record is {%v}; expected a lift that keeps the upload", record)
-	}
+	shard.requireSuspendedFile(shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE), file)
 }
 
 // Only another shard has kept the takedown, and the upload precedes its resumption.
@@ -252,5 +250,5 @@ func TestInheritedTakedownKeepsUploadOfInheritedGeneration(t *testing.T) {
 		commit.SyncedPlacements = append(commit.SyncedPlacements, holder.Placement)
 	}
 	requireSuccess(t, shard.execute(commit).Err)
-	shard.requireLiftedWithFile(shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE), inherited)
+	shard.requireSuspendedFile(shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE), inherited)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -98,11 +99,11 @@ func TestTakedownAtEarlierGatewayAfterLossRemovesCopies(t *testing.T) {
 	})
 }
 
-// A gateway of the fourth release repeats a takedown that any shard has with neither a deadline nor is_requested, like a resumption.
+// A gateway of the fourth release repeats a takedown that any shard has with neither a deadline nor is_requested, like a resumption,
+// or with only a read. Both must fail, so that its client repeats the takedown at an upgraded gateway.
 func TestRepeatedTakedownAtEarlierGatewayAfterLossRemovesCopies(t *testing.T) {
 	for name, isRecorded := range map[string]bool{"recorded file": true, "unrecorded file": false} {
 		t.Run(name, func(t *testing.T) {
-			var symptom error
 			runSimulation(t, layout{24, 6, 3, 1}, func(s *simulation) {
 				file := s.uploadFiles(1, smallFileSize)[0]
 				backup := s.saveShard()
@@ -112,13 +113,26 @@ func TestRepeatedTakedownAtEarlierGatewayAfterLossRemovesCopies(t *testing.T) {
 				s.acceptLoss(backup)
 				time.Sleep(time.Minute)
 				takedown := &wire.Takedown{FileId: file.id, Number: 1, Stage: wire.Takedown_STAGE_COMPLETE, FileShard: s.group.shard.GetMeta().Shard}
-				response, err := s.leader.Load().SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: file.id, Command: &wire.SetTakedown{Takedown: takedown}})
+				syncTakedown := func(command *wire.SetTakedown, isUpgraded bool) (*wire.SyncTakedownResponse, error) {
+					return s.leader.Load().SyncTakedown(s.t.Context(), &wire.SyncTakedownRequest{BlockedFileId: file.id, Command: command, SupportsInheritedTakedowns: isUpgraded})
+				}
+				requireRefusal := func(command *wire.SetTakedown) {
+					if response, err := syncTakedown(command, false); link.GetCode(err) != link.CodeUnavailable {
+						s.t.Fatalf("the earlier gateway's command {%v} returned {%v} and %v; expected CodeUnavailable", command, response, err)
+					}
+				}
+				requireRefusal(&wire.SetTakedown{Takedown: takedown})
+				_, err := syncTakedown(&wire.SetTakedown{Takedown: takedown}, true)
+				s.require(err)
+				requireRefusal(nil)
+				_, err = syncTakedown(&wire.SetTakedown{Takedown: takedown, IsRequested: true}, true)
+				s.require(err)
+				response, err := syncTakedown(nil, false)
 				s.require(err)
 				if time.Sleep(time.Minute); !response.Record.Takedown.IsBlocking() || len(s.listDiskCopies(file)) > 0 {
-					symptom = fmt.Errorf("the takedown has %v, and peers %v have copies; expected a block and no copy", response.Record.Takedown.Stage, s.listDiskCopies(file))
+					s.t.Errorf("the takedown has %v, and peers %v have copies; expected a block and no copy", response.Record.Takedown.Stage, s.listDiskCopies(file))
 				}
 			})
-			testutil.ExpectFailure(t, "a takedown that is repeated at an earlier gateway after a loss removes nothing", symptom)
 		})
 	}
 }

@@ -44,6 +44,13 @@ func newTakedownService(names *nameService, deletes *deleteService) *takedownSer
 
 // SyncTakedown commits the request's command, if any, and returns the shard's state of the takedown.
 func (s *takedownService) SyncTakedown(ctx context.Context, request *wire.SyncTakedownRequest) (*wire.SyncTakedownResponse, error) {
+	// A gateway of an earlier release marks a client's request only by its deadline.
+	if request.Deadline != nil && request.Command.GetTakedown().IsBlocking() {
+		request.Command.IsRequested = true
+	}
+	if err := s.checkInheritedTakedown(request); err != nil {
+		return nil, err
+	}
 	if request.Command != nil {
 		if err := s.commitTakedown(ctx, request); err != nil {
 			return nil, err
@@ -62,11 +69,7 @@ func (s *takedownService) SyncTakedown(ctx context.Context, request *wire.SyncTa
 
 // commitTakedown also removes the first names, which for most files are all.
 func (s *takedownService) commitTakedown(ctx context.Context, request *wire.SyncTakedownRequest) error {
-	// A gateway of an earlier release marks a client's request only by its deadline.
-	if request.Deadline != nil && request.Command.Takedown.IsBlocking() {
-		request.Command.IsRequested = true
-	}
-	if err := cmp.Or(s.nameService.term.checkDeadline(request.Deadline), s.checkInheritedTakedown(request)); err != nil {
+	if err := s.nameService.term.checkDeadline(request.Deadline); err != nil {
 		return err
 	}
 	defer syncutil.Notify(s.hasNames)
@@ -78,18 +81,37 @@ func (s *takedownService) commitTakedown(ctx context.Context, request *wire.Sync
 	return err
 }
 
-// checkInheritedTakedown refuses a takedown that the file's shard has lost while its catalog version would delete the unrecorded
-// copies too.
+// checkInheritedTakedown refuses an inherited takedown below catalog version 5, which would delete its content, and from a gateway of an
+// earlier release, which would report a client's repetition as done without sending it.
 func (s *takedownService) checkInheritedTakedown(request *wire.SyncTakedownRequest) error {
-	meta, next := s.Shard.GetMeta(), request.Command.Takedown
-	if meta.CatalogVersion >= wire.CatalogVersion5 || meta.History.GetRollbackTimeMs() == 0 || request.Command.IsRequested ||
-		!next.IsBlocking() || next.FileShard != meta.Shard {
+	meta, next := s.Shard.GetMeta(), request.Command.GetTakedown()
+	isUpgraded := meta.CatalogVersion >= wire.CatalogVersion5
+	if isUpgraded && request.SupportsInheritedTakedowns {
 		return nil
 	}
 	return s.Group.View(func(reader pebble.Reader) error {
-		record, err := catalog.ReadTakedown(reader, next.FileId)
-		if err == nil && next.Number > record.GetTakedown().GetNumber() {
-			err = link.Errorf(link.CodeUnavailable, "shard %d has catalog version %d; a takedown from before its loss needs %d", meta.Shard, meta.CatalogVersion, wire.CatalogVersion5)
+		record, err := catalog.ReadTakedown(reader, request.BlockedFileId)
+		current := record.GetTakedown()
+		isLost := meta.History.GetRollbackTimeMs() != 0 && next.IsBlocking() && !request.Command.IsRequested &&
+			next.FileShard == meta.Shard && next.Number > current.GetNumber()
+		switch {
+		case err != nil:
+			return err
+		case !isUpgraded && (isLost || next.IsBlocking() && next.IsInherited):
+			return link.Errorf(link.CodeUnavailable, "shard %d has catalog version %d; a takedown from before a loss needs %d", meta.Shard, meta.CatalogVersion, wire.CatalogVersion5)
+		case isUpgraded && (isLost || record.GetPrecedesLoss() || current.IsBlocking() && current.IsInherited):
+			return link.Errorf(link.CodeUnavailable, "the takedown is from before an accepted loss; upgrade this gateway, and repeat the request")
+		}
+		return nil
+	})
+}
+
+// checkNotSuspended refuses an upload of a file that an inherited takedown keeps.
+func (a *shardAccess) checkNotSuspended(fileID []byte) error {
+	return a.Group.View(func(reader pebble.Reader) error {
+		isSuspended, err := catalog.IsFileSuspended(reader, a.Shard.GetMeta(), fileID)
+		if isSuspended {
+			return link.Errorf(link.CodeDenied, "the file was taken down")
 		}
 		return err
 	})

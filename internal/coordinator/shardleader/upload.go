@@ -81,6 +81,9 @@ func (u *uploadService) checkCapacity(request *wire.BeginUploadRequest) (err err
 // prepareIntent returns the write that gives a file a generation, and then passes its record to respond.
 func (u *uploadService) prepareIntent(request *wire.BeginUploadRequest, respond func(*catalogpb.FileRecord) *wire.ShardWriteResult) (preparedWrite, error) {
 	file, err := u.readFile(request.FileId)
+	if err == nil && catalog.HasGeneration(file) {
+		err = u.checkNotSuspended(request.FileId)
+	}
 	if err != nil {
 		return preparedWrite{}, err
 	}

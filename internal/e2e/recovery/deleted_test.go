@@ -148,7 +148,7 @@ func TestTakedownThatOnlyOtherShardsKeptIsResumed(t *testing.T) {
 		}
 	})
 	c.startPeers(c.peers[0])
-	c.requireOnlyUnrecordedFileBlocked(recorded, forgotten)
+	c.requireBothFilesBlocked(recorded, forgotten)
 	// The lost time may have lifted the takedown before it stored this copy.
 	var report operator.RecoveryReport
 	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RemovedCopies != 0 {
@@ -156,16 +156,62 @@ func TestTakedownThatOnlyOtherShardsKeptIsResumed(t *testing.T) {
 	}
 }
 
-// requireOnlyUnrecordedFileBlocked waits for the resumption of both files' takedowns, and then repeats the lifted one of recorded.
-func (c testCluster) requireOnlyUnrecordedFileBlocked(recorded, unrecorded clustertest.File) {
+// requireBothFilesBlocked waits for the resumption of both files' takedowns, and then repeats that of recorded.
+func (c testCluster) requireBothFilesBlocked(recorded, unrecorded clustertest.File) {
 	c.T.Helper()
-	c.waitForTakedowns("lifted", 1)
 	c.waitForCompleteTakedowns(1)
+	c.waitForStatus(http.StatusNotFound, getFilePath(recorded))
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(unrecorded), nil)
-	c.requireFiles(recorded)
+	c.waitForTakedowns("pending", 1)
 	c.RequireCommand(cliutil.ExitSuccess, "takedown", recorded.Hash, "--reason=Disputed")
+	c.waitForCompleteTakedowns(2)
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(recorded), nil)
 	c.WaitForDiskCopies(recorded, 0)
+}
+
+// waitForStatus sends a GET of path to each gateway, until it has expectedStatus.
+func (c testCluster) waitForStatus(expectedStatus int, path string) {
+	c.T.Helper()
+	for index := range c.gateways {
+		c.WaitUntil(func() error {
+			response, err := c.SendRequest(index, http.MethodGet, path, nil)
+			if err == nil && response.StatusCode != expectedStatus {
+				err = fmt.Errorf("GET %s has status %d at gateway %d; expected %d", path, response.StatusCode, index, expectedStatus)
+			}
+			return err
+		})
+	}
+}
+
+// Shard 1 has the file and a name, and lacks the takedown. The lost time could have lifted that, and uploaded both again.
+func TestSuspendedTakedownHidesFileAndKeepsNameUntilLift(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount, options.GatewayCount = 2, 2 })
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	file, _ := c.uploadToAll(c.makeFile(1).Content)
+	objectPath := getObjectPath(c.makeKey("kept", 1))
+	c.RequireStatus(http.StatusOK, http.MethodPut, objectPath, file.Content)
+	c.loseChangesOfShard(func() {})
+	// The gateways cache the location and the content.
+	c.waitForStatus(http.StatusOK, objectPath)
+	c.commitFinishedTakedown(file)
+
+	var report operator.RecoveryReport
+	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover", "--forget-lost", "--finish"); report.SuspendedTakedowns != 1 || report.IsFinished {
+		t.Errorf("recover reported %+v; expected 1 suspended takedown and an unfinished recovery", report)
+	}
+	c.RequireCommand(cliutil.ExitUnavailable, "takedown", file.Hash, "--receipt")
+	c.waitForStatus(http.StatusNotFound, getFilePath(file))
+	c.waitForStatus(http.StatusUnavailableForLegalReasons, objectPath)
+	c.RequireStatus(http.StatusUnavailableForLegalReasons, http.MethodPut, "/v1/files", file.Content)
+	c.ApplyToNodes(c.KillNode, c.coordinators...)
+	c.requireUnavailable(getFilePath(file))
+	c.startPeers(c.coordinators...)
+	c.waitForStatus(http.StatusNotFound, getFilePath(file))
+
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--lift")
+	c.requireFiles(file)
+	c.waitForStatus(http.StatusOK, objectPath)
+	c.requireRecovery(0, "--finish")
 }
 
 func (c testCluster) waitForCompleteTakedowns(expectedCount int) {
@@ -263,18 +309,18 @@ func TestRecoverRestoresTakedownThatNoLeaderResumes(t *testing.T) {
 	c.commitFinishedTakedown(recorded)
 	c.commitFinishedTakedown(forgotten)
 	var report operator.RecoveryReport
-	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.RecoveredFiles != 0 {
-		t.Errorf("recover reported %+v; expected 1 blocked file and no recovered file", report)
+	if c.RequireOperatorCommand(cliutil.ExitDegraded, &report, "recover"); report.BlockedFiles != 1 || report.SuspendedTakedowns != 1 || report.RecoveredFiles != 0 {
+		t.Errorf("recover reported %+v; expected 1 blocked file, 1 suspended takedown and no recovered file", report)
 	}
-	c.requireOnlyUnrecordedFileBlocked(recorded, forgotten)
+	c.requireBothFilesBlocked(recorded, forgotten)
 }
 
 func TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover(t *testing.T) {
 	// observationPeriod outlasts the delay of a leader's first resumption.
 	const observationPeriod = 5 * time.Second
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
-	file := c.makeFile(1)
-	c.loseChangesOfShard(func() { c.uploadToAll(file.Content) })
+	file, _ := c.uploadToAll(c.makeFile(1).Content)
+	c.loseChangesOfShard(func() {})
 	c.commitFinishedTakedown(file)
 	time.Sleep(observationPeriod)
 	var symptom error
@@ -282,7 +328,6 @@ func TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover(t *testing.T) {
 		symptom = fmt.Errorf("content whose takedown is complete in shard 0 has status 200 after %v; expected 404", observationPeriod)
 	}
 	c.WaitForAnswer(0, http.MethodGet, getFilePath(file)+"/takedown", nil)
-	c.waitForCompleteTakedowns(1)
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 	testutil.ExpectFailure(t, "a shard that alone had a loss lacks a finished takedown until recover or a read of its receipt", symptom)
 }

@@ -100,7 +100,7 @@ func (s *shard) mayBeOutdated(finished *pendingLookup) bool {
 	case finished.err != nil:
 		return errors.Is(finished.err, ErrNotFound)
 	case result.isConfirmed:
-		return !s.isCurrent(result.file)
+		return !s.isCurrent(result.file) || s.tombstones.isSuspended(result.file.ID)
 	default:
 		return result.file.cacheVersion != s.cacheVersion.Load()
 	}
@@ -336,6 +336,10 @@ func (q *catalogQuery) parseAnswer(answer lookupAnswer) (*Location, error) {
 	}
 	if answer.err != nil {
 		return nil, answer.err
+	}
+	// A replica can lack the lift.
+	if answer.response.GetIsBlocked() && answer.isLinearized {
+		return nil, ErrNotFound
 	}
 	found := answer.response.GetLocation()
 	return q.shard.newLocation(q.id, &found, q.cacheVersion, time.Now())

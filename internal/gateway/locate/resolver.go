@@ -10,6 +10,8 @@
 //   - without a leader, any of the first, if it reflects the deletes of the last lease and no tombstone covers it;
 //   - a peer that returns an authentic chunk of a generation which no tombstone covers.
 //
+// Only a linearizable lookup applies to a file that an inherited takedown has kept on record.
+//
 // Cached content is never evidence that a file exists. All methods are safe for concurrent use.
 package locate
 
@@ -194,6 +196,9 @@ func (r *Resolver) Resolve(ctx context.Context, sha256 [32]byte) (*Location, err
 	s := r.getShard(id)
 	if !s.isConfirmed() && !s.waitForLoad(ctx) {
 		return nil, fmt.Errorf("%w: this gateway has not loaded the deletes of shard %d since its start, because %w", ErrUnavailable, s.index, ErrNoCatalogAnswer)
+	}
+	if s.tombstones.isSuspended(id) {
+		return s.lookUpFile(ctx, lookupKey{id, lookupFresh})
 	}
 	// The lease is checked first: it vouches for the cache's state from now on, not for an entry read earlier.
 	if s.hasLease() {

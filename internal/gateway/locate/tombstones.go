@@ -2,8 +2,10 @@ package locate
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -22,6 +24,9 @@ func (t tombstone) covers(volumeID, generation uint64) bool {
 	return generation <= t.generation && (t.isBound || t.volumeID == volumeID)
 }
 
+// isSuspension reports whether the tombstone is that of an inherited takedown which may keep a live generation.
+func (t tombstone) isSuspension() bool { return t.isBound && t.generation == math.MaxUint64 }
+
 func (t tombstone) encode(id crypt.FileID) *wire.Tombstone {
 	message := &wire.Tombstone{FileId: id[:], VolumeId: t.volumeID, Generation: t.generation}
 	if t.isBound {
@@ -32,7 +37,10 @@ func (t tombstone) encode(id crypt.FileID) *wire.Tombstone {
 
 func decodeTombstone(message *wire.Tombstone) (crypt.FileID, tombstone, error) {
 	id, err := crypt.ParseFileID(message.GetFileId())
-	return id, tombstone{message.GetVolumeId(), message.GetGeneration(), message.GetEpoch()&wire.DeleteBoundFlag != 0, message.GetIsRevocable()}, err
+	decoded := tombstone{message.GetVolumeId(), message.GetGeneration(), message.GetEpoch()&wire.DeleteBoundFlag != 0, message.GetIsRevocable()}
+	// A gateway of an earlier release passes a suspension on without is_revocable.
+	decoded.isRevocable = decoded.isRevocable || decoded.isSuspension()
+	return id, decoded, err
 }
 
 type tombstoneEntry struct {
@@ -63,6 +71,8 @@ type tombstoneTable struct {
 	// retainedCount is the number of latest tombstones that stay although every holder has confirmed its removal. They cover a
 	// holder that returns with an old disk.
 	retainedCount uint64
+	// mayHaveSuspensions spares isSuspended the mutex.
+	mayHaveSuspensions atomic.Bool
 
 	mutex                    sync.RWMutex
 	entries                  map[crypt.FileID][]tombstoneEntry
@@ -78,9 +88,13 @@ func newTombstoneTable(retainedCount uint64) *tombstoneTable {
 func (t *tombstoneTable) add(id crypt.FileID, added tombstone) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if added.isSuspension() {
+		t.mayHaveSuspensions.Store(true)
+	}
 	entries := t.entries[id]
 	index := slices.IndexFunc(entries, func(entry tombstoneEntry) bool {
-		return entry.volumeID == added.volumeID && entry.isBound == added.isBound && entry.isRevocable == added.isRevocable
+		return entry.volumeID == added.volumeID && entry.isBound == added.isBound && entry.isRevocable == added.isRevocable &&
+			entry.isSuspension() == added.isSuspension()
 	})
 	if index >= 0 {
 		if added.generation <= entries[index].generation {
@@ -98,6 +112,16 @@ func (t *tombstoneTable) covers(id crypt.FileID, volumeID, generation uint64) bo
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.loaded[volumeID].Contains(generation) || slices.ContainsFunc(t.entries[id], func(entry tombstoneEntry) bool { return entry.covers(volumeID, generation) })
+}
+
+// isSuspended reports whether a file may be blocked although the replicas and the location index have it.
+func (t *tombstoneTable) isSuspended(id crypt.FileID) bool {
+	if !t.mayHaveSuspensions.Load() {
+		return false
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.ContainsFunc(t.entries[id], tombstoneEntry.isSuspension)
 }
 
 // appendMessages omits the revocable tombstones, which gateways would otherwise keep returning to each other.

@@ -38,6 +38,8 @@ type Receipt struct {
 	PendingCopies []*wire.Copy
 	// MayHaveUnrecordedHolders is set after an accepted loss, whose copies are on no record.
 	MayHaveUnrecordedHolders bool
+	// AwaitsRequest is set while an inherited takedown keeps the file or a name, until a client repeats or lifts it.
+	AwaitsRequest bool
 }
 
 // takedownRun is one request's view of a file's takedown.
@@ -68,7 +70,9 @@ func (r *takedownRun) syncShards(ctx context.Context) error {
 }
 
 func (r *takedownRun) syncShard(ctx context.Context, shard *shard, command *wire.SetTakedown, deadline *wire.LeaderTime) error {
-	state, err := callShard(ctx, shard, wire.SyncTakedown, &wire.SyncTakedownRequest{Shard: shard.index, BlockedFileId: r.fileID[:], Command: command, Deadline: deadline})
+	state, err := callShard(ctx, shard, wire.SyncTakedown, &wire.SyncTakedownRequest{
+		Shard: shard.index, BlockedFileId: r.fileID[:], Command: command, Deadline: deadline, SupportsInheritedTakedowns: true,
+	})
 	if err == nil {
 		r.states[shard.index] = state
 	}
@@ -88,6 +92,12 @@ func (r *takedownRun) getLatest() *wire.Takedown {
 		}
 	}
 	return latest
+}
+
+// isInherited reports whether latest, a blocking state, is from before an accepted loss, and no client has requested it since.
+func (r *takedownRun) isInherited(latest *wire.Takedown) bool {
+	record := r.getRecord(r.fileShard)
+	return latest.IsInherited || record.GetPrecedesLoss() || latest.Follows(record.GetTakedown())
 }
 
 // replicateState commits takedown in the shards that have an earlier state, first in the file's own. That one replaces a
@@ -131,6 +141,7 @@ func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
 	receipt, state := &Receipt{Takedown: takedown, PendingShardCount: r.countPendingShards()}, r.states[r.fileShard.index]
 	for _, state := range r.states {
 		receipt.RemovedNameCount += state.Record.RemovedNameCount
+		receipt.AwaitsRequest = receipt.AwaitsRequest || state.Record.AwaitsRequest
 	}
 	receipt.PendingCopies, receipt.MayHaveUnrecordedHolders = state.PendingCopies, state.MayHaveUnrecordedHolders
 	if takedown.Stage != wire.Takedown_STAGE_STARTED {
@@ -145,7 +156,7 @@ func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
 	if receipt.PendingGateways, err = r.store.config.Files.ListUnconfirmedGateways(ctx, r.fileID, state.Tombstones); err != nil {
 		return nil, err
 	}
-	if len(receipt.PendingGateways) > 0 || receipt.PendingShardCount > 0 {
+	if len(receipt.PendingGateways) > 0 || receipt.PendingShardCount > 0 || receipt.AwaitsRequest {
 		return receipt, nil
 	}
 	if isFinished, err := r.completeTakedown(ctx, takedown); err != nil {
@@ -204,6 +215,8 @@ func (s *Store) TakeDown(ctx context.Context, sha256 [32]byte, reason string) (*
 	case err != nil:
 	case isRepeated:
 		return s.resumeTakedown(ctx, r.fileID) // That attempt may have succeeded after r was read.
+	case latest.IsBlocking() && r.isInherited(latest):
+		err = r.commitRequest(ctx, latest, start, "takedown", "reason", reason)
 	case latest.IsBlocking():
 		err = r.recordRequest(ctx, latest, start)
 	default:

@@ -42,7 +42,7 @@ func (u *Uploader) newStoredSession(ctx context.Context, hash [32]byte) (*upload
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", fetch.ErrUnavailable, err)
 	}
-	if !record.Found {
+	if !record.Found || record.IsBlocked {
 		return nil, nil, locate.ErrNotFound
 	}
 	size, err := crypt.ComputePlainSize(record.File.GetSealedSize())

@@ -165,7 +165,9 @@ type LookupResponse struct {
 	// For a file that is not found: its deleted generation, while the catalog has a record of it.
 	Deleted *FileVersion `protobuf:"bytes,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// For a file that is not found: the generation of an upload that is neither committed nor aborted.
-	Pending       *FileVersion `protobuf:"bytes,61,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending *FileVersion `protobuf:"bytes,61,opt,name=pending,proto3" json:"pending,omitempty"`
+	// For a file that is found: an inherited takedown keeps it, and no client may read it.
+	IsBlocked     bool `protobuf:"varint,62,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *LookupResponse) GetPending() *FileVersion {
 		return x.Pending
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
+	}
+	return false
 }
 
 // LookupBatchRequest reads a coordinator's confirmed replicas, which may lag behind their leaders.
@@ -1771,7 +1780,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
 	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12>\n" +
-	"\x1baccepts_unconfirmed_absence\x18\x04 \x01(\bR\x19acceptsUnconfirmedAbsenceJ\x04\b(\x10)\"\x9b\x03\n" +
+	"\x1baccepts_unconfirmed_absence\x18\x04 \x01(\bR\x19acceptsUnconfirmedAbsenceJ\x04\b(\x10)\"\xba\x03\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
@@ -1782,7 +1791,9 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x0estable_holders\x18\a \x01(\x04R\rstableHolders\x12+\n" +
 	"\x11reference_version\x18\b \x01(\x04R\x10referenceVersion\x124\n" +
 	"\adeleted\x18\t \x01(\v2\x1a.holdfast.wire.FileVersionR\adeleted\x124\n" +
-	"\apending\x18= \x01(\v2\x1a.holdfast.wire.FileVersionR\apendingJ\x04\b(\x10)\"P\n" +
+	"\apending\x18= \x01(\v2\x1a.holdfast.wire.FileVersionR\apending\x12\x1d\n" +
+	"\n" +
+	"is_blocked\x18> \x01(\bR\tisBlockedJ\x04\b(\x10)\"P\n" +
 	"\x12LookupBatchRequest\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12\x19\n" +

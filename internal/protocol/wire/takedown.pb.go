@@ -94,7 +94,9 @@ type Takedown struct {
 	// The file's latest lift, which precedes start unless the stage is STAGE_LIFTED.
 	Lift *TakedownRequest `protobuf:"bytes,9,opt,name=lift,proto3" json:"lift,omitempty"`
 	// The content's size, or zero if it was not stored at the start. It needs catalog version 5.
-	Size          int64 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
+	Size int64 `protobuf:"varint,10,opt,name=size,proto3" json:"size,omitempty"`
+	// An accepted loss has started this number without a client's request, so it removes no file and no name. It needs catalog version 5.
+	IsInherited   bool `protobuf:"varint,11,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *Takedown) GetSize() int64 {
 	return 0
 }
 
+func (x *Takedown) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
+}
+
 // TakedownRequest describes the client's request that started or lifted a takedown.
 type TakedownRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +296,9 @@ type TakedownRecord struct {
 	// The holders that left the volume's record before they confirmed the removal of that generation.
 	ForgottenPeerIds []uint64 `protobuf:"fixed64,7,rep,packed,name=forgotten_peer_ids,json=forgottenPeerIds,proto3" json:"forgotten_peer_ids,omitempty"`
 	// The takedown blocks the file, and has not started again since an accepted loss. It needs catalog version 5.
-	PrecedesLoss  bool `protobuf:"varint,8,opt,name=precedes_loss,json=precedesLoss,proto3" json:"precedes_loss,omitempty"`
+	PrecedesLoss bool `protobuf:"varint,8,opt,name=precedes_loss,json=precedesLoss,proto3" json:"precedes_loss,omitempty"`
+	// Any shard sets this while it keeps the file or a name under a takedown with is_inherited. That takedown stays at STAGE_STARTED.
+	AwaitsRequest bool `protobuf:"varint,9,opt,name=awaits_request,json=awaitsRequest,proto3" json:"awaits_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,7 +389,14 @@ func (x *TakedownRecord) GetPrecedesLoss() bool {
 	return false
 }
 
-// SetTakedown replaces an earlier state. A state that blocks the file also deletes it in its shard.
+func (x *TakedownRecord) GetAwaitsRequest() bool {
+	if x != nil {
+		return x.AwaitsRequest
+	}
+	return false
+}
+
+// SetTakedown replaces an earlier state. A state that blocks the file also deletes it in its shard, unless it is inherited.
 type SetTakedown struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Takedown *Takedown              `protobuf:"bytes,1,opt,name=takedown,proto3" json:"takedown,omitempty"`
@@ -516,7 +534,7 @@ var File_wire_takedown_proto protoreflect.FileDescriptor
 
 const file_wire_takedown_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/takedown.proto\x12\rholdfast.wire\x1a\x13wire/versions.proto\"\xb9\x03\n" +
+	"\x13wire/takedown.proto\x12\rholdfast.wire\x1a\x13wire/versions.proto\"\xdc\x03\n" +
 	"\bTakedown\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x1d\n" +
@@ -529,7 +547,8 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"\fcompleted_ms\x18\b \x01(\x03R\vcompletedMs\x122\n" +
 	"\x04lift\x18\t \x01(\v2\x1e.holdfast.wire.TakedownRequestR\x04lift\x12\x12\n" +
 	"\x04size\x18\n" +
-	" \x01(\x03R\x04size\"W\n" +
+	" \x01(\x03R\x04size\x12!\n" +
+	"\fis_inherited\x18\v \x01(\bR\visInherited\"W\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_STARTED\x10\x01\x12\x12\n" +
@@ -541,7 +560,7 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"\n" +
 	"access_key\x18\x03 \x01(\tR\taccessKey\x12\x1f\n" +
 	"\vrequest_key\x18\x04 \x01(\fR\n" +
-	"requestKey\"\xc5\x02\n" +
+	"requestKey\"\xec\x02\n" +
 	"\x0eTakedownRecord\x123\n" +
 	"\btakedown\x18\x01 \x01(\v2\x17.holdfast.wire.TakedownR\btakedown\x12\x1b\n" +
 	"\thas_names\x18\x02 \x01(\bR\bhasNames\x12,\n" +
@@ -552,7 +571,8 @@ const file_wire_takedown_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12,\n" +
 	"\x12forgotten_peer_ids\x18\a \x03(\x06R\x10forgottenPeerIds\x12#\n" +
-	"\rprecedes_loss\x18\b \x01(\bR\fprecedesLoss\"\xac\x01\n" +
+	"\rprecedes_loss\x18\b \x01(\bR\fprecedesLoss\x12%\n" +
+	"\x0eawaits_request\x18\t \x01(\bR\rawaitsRequest\"\xac\x01\n" +
 	"\vSetTakedown\x123\n" +
 	"\btakedown\x18\x01 \x01(\v2\x17.holdfast.wire.TakedownR\btakedown\x12#\n" +
 	"\ris_replicated\x18\x02 \x01(\bR\fisReplicated\x12\x1f\n" +

@@ -31,9 +31,11 @@ type SyncTakedownRequest struct {
 	BlockedFileId []byte       `protobuf:"bytes,2,opt,name=blocked_file_id,json=blockedFileId,proto3" json:"blocked_file_id,omitempty"`
 	Command       *SetTakedown `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	// As in ChangeName.
-	Deadline      *LeaderTime `protobuf:"bytes,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deadline *LeaderTime `protobuf:"bytes,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The caller sets SetTakedown.is_requested for each repetition by a client, and respects TakedownRecord.awaits_request.
+	SupportsInheritedTakedowns bool `protobuf:"varint,5,opt,name=supports_inherited_takedowns,json=supportsInheritedTakedowns,proto3" json:"supports_inherited_takedowns,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *SyncTakedownRequest) Reset() {
@@ -92,6 +94,13 @@ func (x *SyncTakedownRequest) GetDeadline() *LeaderTime {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *SyncTakedownRequest) GetSupportsInheritedTakedowns() bool {
+	if x != nil {
+		return x.SupportsInheritedTakedowns
+	}
+	return false
 }
 
 // SyncTakedownResponse of the file's shard follows the end of every lease under which a gateway could serve the blocked file.
@@ -215,12 +224,13 @@ var File_wire_takedowncalls_proto protoreflect.FileDescriptor
 
 const file_wire_takedowncalls_proto_rawDesc = "" +
 	"\n" +
-	"\x18wire/takedowncalls.proto\x12\rholdfast.wire\x1a\x12wire/confirm.proto\x1a\x10wire/names.proto\x1a\x10wire/shard.proto\x1a\x13wire/takedown.proto\"\xc0\x01\n" +
+	"\x18wire/takedowncalls.proto\x12\rholdfast.wire\x1a\x12wire/confirm.proto\x1a\x10wire/names.proto\x1a\x10wire/shard.proto\x1a\x13wire/takedown.proto\"\x82\x02\n" +
 	"\x13SyncTakedownRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12&\n" +
 	"\x0fblocked_file_id\x18\x02 \x01(\fR\rblockedFileId\x124\n" +
 	"\acommand\x18\x03 \x01(\v2\x1a.holdfast.wire.SetTakedownR\acommand\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x83\x02\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\x12@\n" +
+	"\x1csupports_inherited_takedowns\x18\x05 \x01(\bR\x1asupportsInheritedTakedowns\"\x83\x02\n" +
 	"\x14SyncTakedownResponse\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.holdfast.wire.TakedownRecordR\x06record\x12:\n" +
 	"\x0epending_copies\x18\x02 \x03(\v2\x13.holdfast.wire.CopyR\rpendingCopies\x128\n" +

@@ -77,7 +77,7 @@ func (h *Handler) writeReceipt(current exchange, receipt *names.Receipt, err err
 	result := client.Receipt{
 		Takedown: describeTakedown(receipt.Takedown), RemovedNameCount: receipt.RemovedNameCount, RemovedNames: page.Names, NextAfter: page.NextAfter,
 		PendingShardCount: receipt.PendingShardCount, PendingGateways: []client.PendingGateway{}, PendingHolders: describeCopies("", receipt.PendingCopies).Copies,
-		MayHaveUnrecordedHolders: receipt.MayHaveUnrecordedHolders,
+		MayHaveUnrecordedHolders: receipt.MayHaveUnrecordedHolders, AwaitsRequest: receipt.AwaitsRequest,
 	}
 	for _, address := range receipt.PendingGateways {
 		result.PendingGateways = append(result.PendingGateways, client.PendingGateway{ID: owner.ComputeGatewayID(address).String(), Address: address})
