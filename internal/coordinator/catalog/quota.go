@@ -31,6 +31,10 @@ func (t *shardTransaction) admitGrowth(change *wire.ChangeName, current *wire.Ob
 		t.visitParts(makeUploadKey(change), func(_ *wire.FileName, part *wire.ObjectRecord) { growthBytes -= part.Size })
 	}
 	if growthBytes > *change.MaxGrowthBytes {
+		// The limit is from a reading of the usage, and current may have shrunk or ended since.
+		if change.CreditRound != nil {
+			return wire.NameResult_STATUS_CREDIT_CHANGED
+		}
 		result.GrowthBytes = growthBytes
 		return wire.NameResult_STATUS_QUOTA_EXCEEDED
 	}

@@ -113,6 +113,11 @@ func (n *nameService) GetNames(ctx context.Context, request *wire.GetNamesReques
 		return nil, err
 	}
 	if err := n.Group.View(func(reader pebble.Reader) (err error) {
+		if database, isLive := reader.(*pebble.DB); isLive && request.NeedsSnapshot {
+			snapshot := database.NewSnapshot()
+			defer snapshot.Close()
+			reader = snapshot
+		}
 		response, err = catalog.GetNames(reader, request.Keys)
 		return err
 	}); err != nil {

@@ -14,11 +14,16 @@ func (s *Store) CheckAdmission(ctx context.Context, name Name, sha256 [32]byte, 
 	if err := s.checkNotTakenDown(ctx, object); err != nil || quotaBytes == nil {
 		return 0, nil, err
 	}
-	remainingBytes, err := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
+	reading, err := s.readQuota(ctx, name.Bucket)
 	if err != nil {
 		return 0, nil, err
 	}
 	// A name that has the content keeps its object.
-	growthBytes, _, err = s.estimateGrowth(ctx, shard, objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})}, remainingBytes)
-	return growthBytes, &remainingBytes, err
+	write := objectWrite{change: newPutChange(name, object, &Condition{IsAbsent: true})}
+	err = s.checkReplacement(ctx, shard, write.change, reading, *quotaBytes, func(existing *Object, remainingBytes int64) (err error) {
+		freeBytes = &remainingBytes
+		growthBytes, _, err = s.estimateGrowth(ctx, write, existing, remainingBytes)
+		return err
+	})
+	return growthBytes, freeBytes, err
 }

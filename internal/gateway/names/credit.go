@@ -22,7 +22,7 @@ import (
 const minWritesPerCredit = 16
 
 // errCreditChanged permits another attempt of a change with the same reference.
-var errCreditChanged = errors.New("the shard's credit has changed")
+var errCreditChanged = errors.New("the shard's credit, or the replaced object, has changed")
 
 func newQuotaContentionError(bucket string) error {
 	return newContentionError(fmt.Sprintf("the quota of bucket %q", bucket))
@@ -37,8 +37,8 @@ type quotaReading struct {
 	// roundSeenAt is when this gateway first read round.
 	roundSeenAt            time.Time
 	usedBytes, creditBytes int64
-	// credits has an element for each shard, which is nil before the first round.
-	credits []*wire.QuotaCredit
+	// usages has an element for each shard.
+	usages []*wire.BucketUsage
 }
 
 // permitsCredits is false while a gateway of an earlier release may be running, because its writes count no credits.
@@ -65,13 +65,14 @@ func (s *Store) readQuota(ctx context.Context, bucket string) (*quotaReading, er
 			return nil, err
 		}
 		var latest *wire.QuotaCredit
+		reading.usages = usages
 		for _, usage := range usages {
 			reading.usedBytes, reading.creditBytes = reading.usedBytes+usage.SumBytes(), reading.creditBytes+usage.Credit.GetRemainingBytes()
-			if reading.credits = append(reading.credits, usage.Credit); usage.Credit.GetRound() > reading.round {
+			if usage.Credit.GetRound() > reading.round {
 				latest, reading.round = usage.Credit, usage.Credit.Round
 			}
 		}
-		if !slices.ContainsFunc(reading.credits, func(credit *wire.QuotaCredit) bool { return credit.GetRound() != reading.round }) {
+		if !slices.ContainsFunc(usages, func(usage *wire.BucketUsage) bool { return usage.Credit.GetRound() != reading.round }) {
 			if previous := s.getQuotaReading(bucket); previous != nil && previous.round == reading.round {
 				reading.roundSeenAt = previous.roundSeenAt
 			}
@@ -113,14 +114,14 @@ func (s *Store) findCreditRound(bucket string, shard *shard, size int64) *uint64
 }
 
 func (r *quotaReading) hasCredit(shard *shard, size, quotaBytes int64) bool {
-	return r.permitsCredits && size <= r.credits[shard.index].GetRemainingBytes() && r.usedBytes+r.creditBytes <= quotaBytes
+	return r.permitsCredits && size <= r.usages[shard.index].Credit.GetRemainingBytes() && r.usedBytes+r.creditBytes <= quotaBytes
 }
 
 // computeGrant returns the bytes of each shard's credit in a round that a write of size bytes to shard should begin, or zero.
 func (r *quotaReading) computeGrant(shard *shard, size, quotaBytes int64) int64 {
-	grantedBytes := (quotaBytes - r.usedBytes) / 2 / int64(len(r.credits))
+	grantedBytes := (quotaBytes - r.usedBytes) / 2 / int64(len(r.usages))
 	// The write that revoked the credits needs time to commit.
-	isRevoked := r.round > 0 && r.credits[shard.index].GrantedBytes == 0 && time.Since(r.roundSeenAt) < callTimeout
+	isRevoked := r.round > 0 && r.usages[shard.index].Credit.GrantedBytes == 0 && time.Since(r.roundSeenAt) < callTimeout
 	if isRevoked || size > grantedBytes/minWritesPerCredit || !r.permitsCredits {
 		return 0
 	}

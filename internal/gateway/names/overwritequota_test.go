@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
-
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -78,39 +77,84 @@ func TestOverwriteIsRefusedOnlyForSharesInUse(t *testing.T) {
 	}
 }
 
-// interceptedCluster calls beforeCommit before it sends a wire.ApplyName.
+// interceptedCluster calls beforeCall before each call to a leader.
 type interceptedCluster struct {
 	*lossyCluster
-	beforeCommit func(*wire.NameCommand)
+	beforeCall func(link.Request)
 }
 
 func (c *interceptedCluster) GetLeader(groupID uint32) link.Caller {
 	return link.CallerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
-		if decoded := (&wire.ApplyNameRequest{}); request.Method == wire.ApplyName.ID && proto.Unmarshal(request.Header, decoded) == nil {
-			c.beforeCommit(decoded.Command)
-		}
+		c.beforeCall(request)
 		return c.lossyCluster.GetLeader(groupID).Call(ctx, request)
 	})
 }
 
-func TestOverwriteFitsAfterConcurrentDeleteOfItsKey(t *testing.T) {
-	var symptom error
+// overwriteBeside overwrites the only object of a full bucket, and runs change before the overwrite's call with callIndex. It reports
+// whether the overwrite had such a call. With isMoved, the object's charge is in another shard.
+func overwriteBeside(t *testing.T, callIndex int64, isMoved bool, change func(*Store, Name) error) (hasChanged bool) {
 	synctest.Test(t, func(t *testing.T) {
-		name := Name{testBucket, "key"}
+		ctx, name := t.Context(), Name{testBucket, "key"}
 		cluster, store, _ := startFullBucket(t, name)
-		var deletion sync.Once
-		writer := New(Config{Cluster: &interceptedCluster{cluster, func(command *wire.NameCommand) {
-			if command.GetChangeName() != nil {
-				deletion.Do(func() { testutil.RequireNoError(t, store.Delete(t.Context(), name, nil)) })
+		if isMoved {
+			name = moveToOtherShard(t, store, name)
+		}
+		var callCount atomic.Int64
+		writer := New(Config{Cluster: &interceptedCluster{cluster, func(link.Request) {
+			if callCount.Add(1) != callIndex+1 {
+				return
+			}
+			if err := change(store, name); err != nil {
+				t.Errorf("the change before call %d returned %v", callIndex, err)
 			}
 		}}})
 		t.Cleanup(writer.Close)
-		if _, symptom = putContent(t.Context(), writer, name, 2, fullBucketBytes); !errors.Is(symptom, ErrQuotaExceeded) {
-			testutil.RequireNoError(t, symptom)
+		err := writer.CheckQuota(ctx, name, "", 0, fullBucketBytes)
+		if err == nil {
+			_, err = putContent(ctx, writer, name, 2, fullBucketBytes)
 		}
-		// The bucket has room for the write.
-		_, err := putContent(t.Context(), writer, name, 2, fullBucketBytes)
-		testutil.RequireNoError(t, err)
+		if hasChanged = callCount.Load() > callIndex; err != nil {
+			t.Errorf("with the change before call %d, the overwrite returned %v; expected success", callIndex, err)
+		}
 	})
-	testutil.ExpectFailure(t, "an overwrite that fits is refused if its key's object shrinks or ends after the usage is read", symptom)
+	return hasChanged
+}
+
+func moveToOtherShard(t *testing.T, store *Store, source Name) Name {
+	sourceShard, err := store.findShard(t.Context(), source)
+	for index := 0; ; index++ {
+		testutil.RequireNoError(t, err)
+		destination := Name{testBucket, fmt.Sprint(index)}
+		if shard, _ := store.findShard(t.Context(), destination); shard != sourceShard {
+			_, err = store.Transfer(t.Context(), source, destination, TransferOptions{IsMove: true, CheckSource: func(*Object) error { return nil }})
+			testutil.RequireNoError(t, err)
+			return destination
+		}
+	}
+}
+
+func TestOverwriteFitsAfterConcurrentDeleteOfItsKey(t *testing.T) {
+	for description, change := range map[string]func(*Store, Name) error{
+		"delete": func(store *Store, name Name) error { return store.Delete(store.ctx, name, nil) },
+		// Its gateway stops after the commit, and so removes no share.
+		"interrupted delete": func(store *Store, name Name) error {
+			shard, err := store.findShard(store.ctx, name)
+			if change := newDeleteChange(name, nil); err == nil {
+				change.OperationId = wire.NewReference(shard.index, time.Now())
+				_, err = store.sendUntilFinal(store.ctx, shard, change, commitOptions{})
+			}
+			return err
+		},
+		"smaller overwrite": func(store *Store, name Name) error {
+			_, err := putContent(store.ctx, store, name, 3, fullBucketBytes/2)
+			return err
+		},
+	} {
+		for _, isMoved := range []bool{false, true} {
+			t.Run(fmt.Sprint(description, ", moved: ", isMoved), func(t *testing.T) {
+				for callIndex := int64(0); overwriteBeside(t, callIndex, isMoved, change); callIndex++ {
+				}
+			})
+		}
+	}
 }

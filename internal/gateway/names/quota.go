@@ -57,15 +57,6 @@ func (t *reservationTable) addReservation(bucket string, byteCount int64) (earli
 	}
 }
 
-// readFreeBytes returns what is left of a quota, which is negative for a bucket above it.
-func (s *Store) readFreeBytes(ctx context.Context, bucket string, quotaBytes int64) (int64, error) {
-	reading, err := s.readQuota(ctx, bucket)
-	if err != nil {
-		return 0, err
-	}
-	return quotaBytes - reading.usedBytes, nil
-}
-
 func newQuotaError(bucket string, byteCount, freeBytes, quotaBytes int64) error {
 	return fmt.Errorf("%w: the write adds %d bytes, but bucket %q has %d of its %d bytes left; retained versions and unfinished multipart uploads count too",
 		ErrQuotaExceeded, byteCount, bucket, max(freeBytes, 0), quotaBytes)
@@ -82,52 +73,92 @@ func (s *Store) CheckQuota(ctx context.Context, name Name, uploadID string, part
 	if quotaBytes == nil || size <= 0 || s.findCreditRound(name.Bucket, shard, size) != nil {
 		return nil
 	}
-	freeBytes, err := s.readFreeBytes(ctx, name.Bucket, *quotaBytes)
-	if err != nil || size <= freeBytes {
+	reading, err := s.readQuota(ctx, name.Bucket)
+	if err != nil || size <= *quotaBytes-reading.usedBytes {
 		return err
 	}
-	existing, err := shard.readReplacedRecord(ctx, name, uploadID, uint32(partNumber))
-	if err != nil || size-existing.Size <= max(freeBytes, 0) {
-		return err
-	}
-	// An earlier attempt may have filled the quota with a version that has ended since. Its request key needs the body.
-	if earlier, err := shard.findRecord(ctx, shard.newVersionScan(name, MaxListEntries), func(version *Object) bool { return version.Size == size }); earlier != nil || err != nil {
-		return err
-	}
-	return newQuotaError(name.Bucket, size, freeBytes, *quotaBytes)
+	change := &wire.ChangeName{Bucket: name.Bucket, Key: name.Key, UploadId: uploadID, PartNumber: uint32(partNumber)}
+	return s.checkReplacement(ctx, shard, change, reading, *quotaBytes, func(existing *Object, freeBytes int64) error {
+		if size-existing.GetSize() <= max(freeBytes, 0) {
+			return nil
+		}
+		// An earlier attempt may have filled the quota with a version that has ended since. Its request key needs the body.
+		if earlier, err := shard.findRecord(ctx, shard.newVersionScan(name, MaxListEntries), func(version *Object) bool { return version.Size == size }); earlier != nil || err != nil {
+			return err
+		}
+		return newQuotaError(name.Bucket, size, freeBytes, *quotaBytes)
+	})
 }
 
-// readReplacedRecord returns the name's object or, with an uploadID, that part. It returns an empty object if there is none.
-func (s *shard) readReplacedRecord(ctx context.Context, name Name, uploadID string, partNumber uint32) (*Object, error) {
-	existing, key := &Object{}, wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, name.Bucket, name.Key)
-	if uploadID != "" {
-		key = wire.MakePartKey(uploadID, partNumber)
+// checkReplacement returns the result of check for the record that change replaces, and for the bytes that the quota has left while that
+// record exists. Those are negative for a bucket above its quota. reading has the usage of the other shards.
+func (s *Store) checkReplacement(ctx context.Context, shard *shard, change *wire.ChangeName, reading *quotaReading, quotaBytes int64,
+	check func(existing *Object, freeBytes int64) error,
+) error {
+	var previousShare *wire.ChargeShare
+	for attempt := range maxAttempts {
+		existing, usage, err := shard.readReplacedRecord(ctx, change)
+		if err != nil {
+			return err
+		}
+		err = check(existing, quotaBytes-reading.usedBytes+reading.usages[shard.index].SumBytes()-usage.SumBytes())
+		hasCharges := slices.ContainsFunc(reading.usages, func(usage *wire.BucketUsage) bool { return usage.ChargeBytes > 0 })
+		if !errors.Is(err, ErrQuotaExceeded) || !hasCharges || attempt > 0 && proto.Equal(previousShare, existing.GetShare()) {
+			return err
+		}
+		// Another shard may have counted the charge of an earlier object of the key, whose share is released after its end.
+		if previousShare, err = existing.GetShare(), shard.joinRelease(ctx); err != nil {
+			return fmt.Errorf("%w: %w", gateway.ErrUnavailable, err)
+		}
+		if reading, err = s.readQuota(ctx, change.Bucket); err != nil {
+			return err
+		}
 	}
-	_, err := s.readRecord(ctx, key, existing)
-	return existing, err
+	return newQuotaContentionError(change.Bucket)
 }
 
-// estimateGrowth returns the bytes that write would add now. Its shard computes them again when it commits the write, for which
+// readReplacedRecord returns the object of change's key or, with an upload ID, its part, and the bucket's usage in the same state of the
+// shard. existing is nil if there is none.
+func (s *shard) readReplacedRecord(ctx context.Context, change *wire.ChangeName) (existing *Object, usage *wire.BucketUsage, err error) {
+	keys := [][]byte{wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key), wire.MakeNameKey(wire.NameTable_NAME_TABLE_USAGE, change.Bucket)}
+	if change.UploadId != "" {
+		keys[0] = wire.MakePartKey(change.UploadId, change.PartNumber)
+	}
+	response, err := callShard(ctx, s, wire.GetNames, &wire.GetNamesRequest{Shard: s.index, Keys: keys, NeedsSnapshot: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(response.Values) != len(keys) {
+		return nil, nil, fmt.Errorf("shard %d returned %d values for %d keys", s.index, len(response.Values), len(keys))
+	}
+	if len(response.Values[0]) > 0 {
+		existing = &Object{}
+		err = decodeRecord(response.Values[0], existing)
+	}
+	usage = &wire.BucketUsage{}
+	return existing, usage, cmp.Or(err, decodeRecord(response.Values[1], usage))
+}
+
+// estimateGrowth returns the bytes that write would add over existing, which may be nil. Its shard computes them again when it commits the write, for which
 // it needs the result of lockCharge for lastShare. If write fits freeBytes only by ending a charge, it aborts that charge's unnamed shares.
-func (s *Store) estimateGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes int64) (growthBytes int64, lastShare *wire.ChargeShare, err error) {
+func (s *Store) estimateGrowth(ctx context.Context, write objectWrite, existing *Object, freeBytes int64) (growthBytes int64, lastShare *wire.ChargeShare, err error) {
 	change := proto.CloneOf(write.change)
-	existing, err := shard.readReplacedRecord(ctx, Name{change.Bucket, change.Key}, change.UploadId, change.PartNumber)
 	// Such a write keeps the existing object, or is refused for its condition.
-	if err != nil || haveEqualContent(existing, change.Object) && (write.checkExisting != nil && !change.IsNewVersion || change.Condition.GetIsAbsent()) {
-		return 0, nil, err
+	if existing != nil && haveEqualContent(existing, change.Object) && (write.checkExisting != nil && !change.IsNewVersion || change.Condition.GetIsAbsent()) {
+		return 0, nil, nil
 	}
 	if change.RetentionMs == nil {
 		change.RetentionMs = new(s.getDirectory().GetRetention(change.Bucket).Milliseconds())
 	}
 	if *change.RetentionMs == 0 && !change.KeepsVersion(existing) {
 		sharedGrowthBytes, maxBytes := change.ComputeGrowth(existing), max(freeBytes, 0)
-		change.LastShareReference = existing.Share.GetReference()
+		change.LastShareReference = existing.GetShare().GetReference()
 		if sharedGrowthBytes > maxBytes && change.ComputeGrowth(existing) <= maxBytes {
-			if err := s.removeOtherUnnamedShares(ctx, existing.Share); err != nil {
+			if err := s.removeOtherUnnamedShares(ctx, existing.GetShare()); err != nil {
 				return 0, nil, err
 			}
 		}
-		lastShare, err = s.findLastShare(ctx, existing.Share)
+		lastShare, err = s.findLastShare(ctx, existing.GetShare())
 		change.LastShareReference = lastShare.GetReference()
 	}
 	return change.ComputeGrowth(existing), lastShare, err
@@ -165,21 +196,25 @@ func (s *Store) checkFit(ctx context.Context, shard *shard, write objectWrite) e
 	if quotaBytes == nil || endsEqualBytes(write.change) {
 		return nil
 	}
-	freeBytes, err := s.readFreeBytes(ctx, write.change.Bucket, *quotaBytes)
-	if err != nil || write.change.Object.Size <= freeBytes {
+	reading, err := s.readQuota(ctx, write.change.Bucket)
+	if err != nil || write.change.Object.Size <= *quotaBytes-reading.usedBytes {
 		return err
 	}
-	_, err = s.checkGrowth(ctx, shard, write, freeBytes, *quotaBytes)
+	_, err = s.checkGrowth(ctx, shard, write, reading, *quotaBytes)
 	return err
 }
 
-// checkGrowth fails if write would now add more than freeBytes. lastShare is that of estimateGrowth.
-func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, freeBytes, quotaBytes int64) (lastShare *wire.ChargeShare, err error) {
-	growthBytes, lastShare, err := s.estimateGrowth(ctx, shard, write, freeBytes)
-	if err == nil && growthBytes > max(freeBytes, 0) {
-		err = newQuotaError(write.change.Bucket, growthBytes, freeBytes, quotaBytes)
-	}
-	return lastShare, err
+// checkGrowth fails if write would now add more than the quota has left. The terms are for a round without credits.
+func (s *Store) checkGrowth(ctx context.Context, shard *shard, write objectWrite, reading *quotaReading, quotaBytes int64) (terms quotaTerms, err error) {
+	err = s.checkReplacement(ctx, shard, write.change, reading, quotaBytes, func(existing *Object, freeBytes int64) error {
+		growthBytes, lastShare, err := s.estimateGrowth(ctx, write, existing, freeBytes)
+		if err == nil && growthBytes > max(freeBytes, 0) {
+			err = newQuotaError(write.change.Bucket, growthBytes, freeBytes, quotaBytes)
+		}
+		terms = quotaTerms{maxGrowthBytes: new(max(freeBytes, 0)), creditRound: &reading.round, lastShare: lastShare}
+		return err
+	})
+	return terms, err
 }
 
 // quotaTerms has the fields of wire.ChangeName under which a write is admitted.
@@ -245,7 +280,7 @@ func (s *Store) checkReservation(ctx context.Context, shard *shard, write object
 		case grantedBytes > 0 && attempt == 0:
 			err = s.grantCredits(ctx, bucket, reading.round+1, grantedBytes)
 		case reading.creditBytes > 0:
-			if _, err = s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes); err == nil {
+			if _, err = s.checkGrowth(ctx, shard, write, reading, quotaBytes); err == nil {
 				err = s.grantCredits(ctx, bucket, reading.round+1, 0)
 			}
 		case earlierBytes+size <= freeBytes:
@@ -254,8 +289,7 @@ func (s *Store) checkReservation(ctx context.Context, shard *shard, write object
 			// An earlier write may be counted twice, or may fail, so only its end decides.
 			earlier, earlierBytes, err = waitForReservations(ctx, earlier, 0)
 		default:
-			lastShare, err := s.checkGrowth(ctx, shard, write, freeBytes, quotaBytes)
-			return quotaTerms{maxGrowthBytes: new(max(freeBytes, 0)), creditRound: &reading.round, lastShare: lastShare}, err
+			return s.checkGrowth(ctx, shard, write, reading, quotaBytes)
 		}
 	}
 	return quotaTerms{}, cmp.Or(err, newQuotaContentionError(bucket))

@@ -2080,7 +2080,8 @@ type ChangeName struct {
 	LiftedTakedown uint32 `protobuf:"varint,240,opt,name=lifted_takedown,json=liftedTakedown,proto3" json:"lifted_takedown,omitempty"`
 	// For a put: the ID of the new version, if it is above every ID of the key and below the one that the shard would issue.
 	SuggestedVersionId uint64 `protobuf:"fixed64,380,opt,name=suggested_version_id,json=suggestedVersionId,proto3" json:"suggested_version_id,omitempty"`
-	// The following fields need catalog version 5. The change fails with STATUS_QUOTA_EXCEEDED if it adds more to its bucket's usage.
+	// The following fields need catalog version 5. The change fails if it adds more to its bucket's usage: with STATUS_QUOTA_EXCEEDED, or
+	// with STATUS_CREDIT_CHANGED if it has a credit_round.
 	MaxGrowthBytes *int64 `protobuf:"varint,500,opt,name=max_growth_bytes,json=maxGrowthBytes,proto3,oneof" json:"max_growth_bytes,omitempty"`
 	// For the abort of an upload: it fails with STATUS_CONDITION_FAILED unless MultipartRecord.modified_ms is lower.
 	IdleBeforeMs *int64 `protobuf:"varint,501,opt,name=idle_before_ms,json=idleBeforeMs,proto3,oneof" json:"idle_before_ms,omitempty"`
@@ -3130,6 +3131,8 @@ type GetNamesRequest struct {
 	// The gateway of RenewLeasesRequest, and the indexes of the keys whose objects it is going to cache.
 	GatewayId     uint64   `protobuf:"fixed64,360,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	CachedIndexes []uint32 `protobuf:"varint,361,rep,packed,name=cached_indexes,json=cachedIndexes,proto3" json:"cached_indexes,omitempty"`
+	// All values are then from one state of the shard. Earlier releases ignore it.
+	NeedsSnapshot bool `protobuf:"varint,520,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3190,6 +3193,13 @@ func (x *GetNamesRequest) GetCachedIndexes() []uint32 {
 		return x.CachedIndexes
 	}
 	return nil
+}
+
+func (x *GetNamesRequest) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
+	}
+	return false
 }
 
 type GetNamesResponse struct {
@@ -3896,13 +3906,14 @@ const file_wire_names_proto_rawDesc = "" +
 	"requestKey\"d\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
-	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommandJ\x04\b\x14\x10\x15\"\x83\x01\n" +
+	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommandJ\x04\b\x14\x10\x15\"\xab\x01\n" +
 	"\x0fGetNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1e\n" +
 	"\n" +
 	"gateway_id\x18\xe8\x02 \x01(\x06R\tgatewayId\x12&\n" +
-	"\x0ecached_indexes\x18\xe9\x02 \x03(\rR\rcachedIndexes\"\xcc\x01\n" +
+	"\x0ecached_indexes\x18\xe9\x02 \x03(\rR\rcachedIndexes\x12&\n" +
+	"\x0eneeds_snapshot\x18\x88\x04 \x01(\bR\rneedsSnapshot\"\xcc\x01\n" +
 	"\x10GetNamesResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
