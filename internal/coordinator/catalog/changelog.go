@@ -90,6 +90,9 @@ func (l *changeLog) recordChange(key []byte, change *wire.ChangeName, result *wi
 	record, hash := l.readRecentChange(key), sha256.Sum256(key)
 	record.Sequence = max(record.Sequence, result.FirstSequence)
 	record.ModifiedMs = max(record.ModifiedMs, endedMs)
+	if l.t.hasCatalogVersion5() && change.ConnectionId != record.ConnectionId {
+		record.ConnectionId, record.PrecedingOperationMs = change.ConnectionId, record.OperationMs
+	}
 	record.OperationMs = max(record.OperationMs, wire.GetReferenceTime(change.OperationId))
 	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
 }
@@ -123,14 +126,20 @@ func (l *changeLog) isOvertaken(change *wire.ChangeName) bool {
 		slices.ContainsFunc(keys, func(key []byte) bool { return l.readRecentChange(key).Sequence > *change.FenceSequence })
 }
 
-// isChangedInSilence reports whether key has a change that began after change.SilentSinceMs. current is the key's object
-// or nil, and may be older than the log's records.
+// isChangedInSilence reports whether key has a change that began after change.SilentSinceMs, apart from the latest ones of the same
+// connection. current is the key's object or nil, and may be older than the log's records.
 func (l *changeLog) isChangedInSilence(key []byte, change *wire.ChangeName, current *wire.ObjectRecord) bool {
 	if change.FenceSequence == nil || change.SilentSinceMs == 0 {
 		return false
 	}
-	return l.readRecentChange(key).OperationMs > change.SilentSinceMs ||
-		len(current.GetReference()) == wire.ReferenceSize && wire.GetReferenceTime(current.Reference) > change.SilentSinceMs
+	recent, writtenMs := l.readRecentChange(key), int64(0)
+	if len(current.GetReference()) == wire.ReferenceSize {
+		writtenMs = wire.GetReferenceTime(current.Reference)
+	}
+	if change.ConnectionId != 0 && change.ConnectionId == recent.ConnectionId && writtenMs <= recent.OperationMs {
+		return recent.PrecedingOperationMs > change.SilentSinceMs
+	}
+	return max(recent.OperationMs, writtenMs) > change.SilentSinceMs
 }
 
 // stampVersion dates change.Object after every earlier version and delete marker of key, and marks a second that it shares with a version.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -277,5 +278,41 @@ func TestCommitAfterHoursOfSilenceKeepsLaterDelete(t *testing.T) {
 	// s.now is the abort time, which is an hour old in a cluster.
 	if isDeleted, err := IsDeletedInSilence(s.db, fileID, s.now.UnixMilli()); isDeleted || err != nil {
 		t.Errorf("IsDeletedInSilence returned %t and %v for a silence that the log covers; expected false", isDeleted, err)
+	}
+}
+
+func TestSilentConnectionPassesOnlyItsOwnChanges(t *testing.T) {
+	const own, other, multiplexed = 1, 2, 0
+	const refused, accepted = wire.NameResult_STATUS_CHANGED_IN_SILENCE, wire.NameResult_STATUS_OK
+	for _, test := range []struct {
+		earlierIDs   []uint64
+		connectionID uint64
+		expected     wire.NameResult_Status
+	}{
+		{[]uint64{own, own}, own, accepted},
+		{[]uint64{own}, other, refused},
+		{[]uint64{multiplexed}, multiplexed, refused},
+		{[]uint64{own, other}, own, refused},
+		{[]uint64{own, multiplexed}, own, refused},
+		{[]uint64{other, own, own}, own, refused},
+		{[]uint64{multiplexed, own}, own, refused},
+	} {
+		t.Run(fmt.Sprint(test.earlierIDs, test.connectionID), func(t *testing.T) {
+			s := openVersion5Shard(t)
+			newPut := func(connectionID uint64) *wire.ChangeName {
+				s.now = s.now.Add(time.Second)
+				change := s.newChange(wire.ChangeName_KIND_PUT)
+				change.ConnectionId, change.RetentionMs = connectionID, new(int64)
+				return change
+			}
+			s.requireStatus(newPut(other), accepted)
+			silentSinceMs := s.now.UnixMilli()
+			for _, connectionID := range test.earlierIDs {
+				s.requireStatus(newPut(connectionID), accepted)
+			}
+			change := newPut(test.connectionID)
+			change.SilentSinceMs = silentSinceMs
+			s.requireStatus(change, test.expected)
+		})
 	}
 }

@@ -229,14 +229,14 @@ func (c testCluster) sendPipelinedUploads(uploadCount int) (refusal string) {
 
 func TestPipelinedUploadsOfOneKeyAllSucceed(t *testing.T) {
 	c := startCluster(t)
-	var symptom error
 	c.WaitUntil(func() error {
-		if refusal := c.sendPipelinedUploads(12); strings.Contains(refusal, longSilenceReason) {
-			symptom = errors.New(refusal)
+		refusal := c.sendPipelinedUploads(12)
+		if strings.Contains(refusal, "the key was changed after the request arrived") {
+			t.Fatalf("an upload has %s; expected 200", refusal)
 		} else if refusal != "" {
 			return errors.New(refusal)
 		}
 		return nil
 	})
-	testutil.ExpectFailure(t, "pipelined uploads of one key overtake each other", symptom)
+	c.requireContent(makeObjectPath("photo"), []byte("0011"))
 }

@@ -25,6 +25,8 @@ var errClientClosed = errors.New("the client has closed its connection")
 // Connection is what a request arrives on.
 type Connection struct {
 	Socket net.Conn
+	// SequentialID is a random number for HTTP/1, whose requests run in the order in which they were sent. It is zero for HTTP/2.
+	SequentialID uint64
 	// ProcessedBytes is nil for HTTP/1. For HTTP/2 it counts the socket's bytes whose complete frames have taken effect.
 	ProcessedBytes *atomic.Uint64
 }
@@ -45,6 +47,12 @@ type connectionKey struct{}
 // WithConnection returns the context of the requests that arrive on connection.
 func WithConnection(ctx context.Context, connection Connection) context.Context {
 	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// GetConnectionID returns Connection.SequentialID, or zero for the gateway's own work.
+func GetConnectionID(ctx context.Context) uint64 {
+	connection, _ := ctx.Value(connectionKey{}).(Connection)
+	return connection.SequentialID
 }
 
 // CheckClient returns an error unless the client still waits for its answer. ctx ends only once another goroutine has

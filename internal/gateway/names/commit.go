@@ -63,6 +63,7 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		// With this time, a request's deletes of several versions of one key do not overtake each other.
 		change.OperationId = wire.NewReference(shard.index, changeguard.GetLastDataTime(ctx))
 	}
+	change.ConnectionId = changeguard.GetConnectionID(ctx)
 	result, err := s.sendUntilFinal(ctx, shard, change, options)
 	s.logChange(ctx, change, result, err)
 	if result.GetStatus() == wire.NameResult_STATUS_EXPIRED {

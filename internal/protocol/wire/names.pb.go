@@ -2094,8 +2094,10 @@ type ChangeName struct {
 	Share *ChargeShare `protobuf:"bytes,522,opt,name=share,proto3" json:"share,omitempty"`
 	// The reference of the current object's share, if this change has locked its charge.
 	LastShareReference []byte `protobuf:"bytes,523,opt,name=last_share_reference,json=lastShareReference,proto3" json:"last_share_reference,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Identifies an HTTP/1 connection, or is zero. Its requests run in order, so silent_since_ms does not apply to its own changes.
+	ConnectionId  uint64 `protobuf:"fixed64,524,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeName) Reset() {
@@ -2352,6 +2354,13 @@ func (x *ChangeName) GetLastShareReference() []byte {
 	return nil
 }
 
+func (x *ChangeName) GetConnectionId() uint64 {
+	if x != nil {
+		return x.ConnectionId
+	}
+	return 0
+}
+
 // LeaderTime is a reading of a leader's monotonic clock.
 type LeaderTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2505,9 +2514,13 @@ type RecentChange struct {
 	// The latest time in the changes' operation IDs.
 	OperationMs int64 `protobuf:"varint,3,opt,name=operation_ms,json=operationMs,proto3" json:"operation_ms,omitempty"`
 	// The created_ms of the latest delete marker. It needs catalog version 5.
-	MarkerMs      int64 `protobuf:"varint,4,opt,name=marker_ms,json=markerMs,proto3" json:"marker_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarkerMs int64 `protobuf:"varint,4,opt,name=marker_ms,json=markerMs,proto3" json:"marker_ms,omitempty"`
+	// The ChangeName.connection_id of the latest change. It needs catalog version 5.
+	ConnectionId uint64 `protobuf:"fixed64,5,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	// With connection_id, the value of operation_ms before that connection's consecutive changes.
+	PrecedingOperationMs int64 `protobuf:"varint,6,opt,name=preceding_operation_ms,json=precedingOperationMs,proto3" json:"preceding_operation_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecentChange) Reset() {
@@ -2564,6 +2577,20 @@ func (x *RecentChange) GetOperationMs() int64 {
 func (x *RecentChange) GetMarkerMs() int64 {
 	if x != nil {
 		return x.MarkerMs
+	}
+	return 0
+}
+
+func (x *RecentChange) GetConnectionId() uint64 {
+	if x != nil {
+		return x.ConnectionId
+	}
+	return 0
+}
+
+func (x *RecentChange) GetPrecedingOperationMs() int64 {
+	if x != nil {
+		return x.PrecedingOperationMs
 	}
 	return 0
 }
@@ -3758,7 +3785,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc3\f\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xe9\f\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -3797,7 +3824,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\vuses_credit\x18\x89\x04 \x01(\bR\n" +
 	"usesCredit\x121\n" +
 	"\x05share\x18\x8a\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x121\n" +
-	"\x14last_share_reference\x18\x8b\x04 \x01(\fR\x12lastShareReference\"}\n" +
+	"\x14last_share_reference\x18\x8b\x04 \x01(\fR\x12lastShareReference\x12$\n" +
+	"\rconnection_id\x18\x8c\x04 \x01(\x06R\fconnectionId\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -3822,13 +3850,15 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14period_abort_time_ms\x18\x03 \x01(\x03R\x11periodAbortTimeMs\x12'\n" +
 	"\x0fperiod_sequence\x18\x04 \x01(\x04R\x0eperiodSequence\x12'\n" +
 	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\x12&\n" +
-	"\x0fperiod_clock_ms\x18\x06 \x01(\x03R\rperiodClockMs\"\x8b\x01\n" +
+	"\x0fperiod_clock_ms\x18\x06 \x01(\x03R\rperiodClockMs\"\xe6\x01\n" +
 	"\fRecentChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
 	"modifiedMs\x12!\n" +
 	"\foperation_ms\x18\x03 \x01(\x03R\voperationMs\x12\x1b\n" +
-	"\tmarker_ms\x18\x04 \x01(\x03R\bmarkerMs\"\x84\x01\n" +
+	"\tmarker_ms\x18\x04 \x01(\x03R\bmarkerMs\x12#\n" +
+	"\rconnection_id\x18\x05 \x01(\x06R\fconnectionId\x124\n" +
+	"\x16preceding_operation_ms\x18\x06 \x01(\x03R\x14precedingOperationMs\"\x84\x01\n" +
 	"\rNameCondition\x12\x1b\n" +
 	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x12\x1d\n" +
 	"\n" +

@@ -53,7 +53,7 @@ func newReadLoop(server *Server, conn net.Conn, buffers *bufio.ReadWriter) *read
 	l.reader.Reset(l.conn)
 	l.response = response{conn: l.conn.Conn, draining: l.conn.entry.draining, header: http.Header{}, output: buffers.AvailableBuffer()}
 	l.readContext = admission.WithClient(context.Background(), conn.RemoteAddr(), false)
-	l.uploadContext = changeguard.WithConnection(l.readContext, changeguard.Connection{Socket: l.conn.entry.socket})
+	l.uploadContext = changeguard.WithConnection(l.readContext, l.conn.entry.describeHTTP1Connection())
 	l.watchTimer = time.AfterFunc(time.Hour, l.watchClient)
 	l.watchTimer.Stop()
 	return l

@@ -100,7 +100,7 @@ func New(config Config) *Server {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnState:         trackState,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr(), false), changeguard.Connection{Socket: getEntry(conn).socket})
+			ctx = changeguard.WithConnection(admission.WithClient(ctx, conn.RemoteAddr(), false), getEntry(conn).describeHTTP1Connection())
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),

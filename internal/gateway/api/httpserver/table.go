@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fairshare"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
+	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 )
 
 const (
@@ -48,6 +50,7 @@ func newConnectionTable(maxCount int) *connectionTable {
 type connectionEntry struct {
 	table  *connectionTable
 	socket net.Conn
+	id     uint64
 	// draining ends when the connection should close after its running requests.
 	draining context.Context
 	// isProxied is set by a request with X-Forwarded-For.
@@ -63,6 +66,10 @@ type connectionEntry struct {
 	isEvicted bool
 }
 
+func (e *connectionEntry) describeHTTP1Connection() changeguard.Connection {
+	return changeguard.Connection{Socket: e.socket, SequentialID: e.id}
+}
+
 // acceptConnection is addConnection, after a pause if that would close a connection that is in use. New connections wait in
 // the kernel's backlog meanwhile.
 func (t *connectionTable) acceptConnection(socket net.Conn, draining context.Context) *connectionEntry {
@@ -76,7 +83,7 @@ func (t *connectionTable) acceptConnection(socket net.Conn, draining context.Con
 // addConnection closes a connection that has waited minWaitTime for a request if the table is full, so that silent clients
 // cannot lock others out. It returns nil if it finds none.
 func (t *connectionTable) addConnection(socket net.Conn, draining context.Context, minWaitTime time.Duration) *connectionEntry {
-	entry := &connectionEntry{table: t, socket: socket, draining: draining, waitStart: time.Now()}
+	entry := &connectionEntry{table: t, socket: socket, id: rand.Uint64(), draining: draining, waitStart: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.entries) >= t.maxCount && !t.evictConnection(time.Now().Add(-minWaitTime)) {
