@@ -74,7 +74,7 @@ func (t *shardTransaction) removeUploads(bucket string, result *wire.NameResult)
 		page := t.scanNames(wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, bucket, ""), maxScanEntries)
 		for _, key := range page.Keys {
 			t.remove(key)
-			t.removeParts(key, result)
+			t.removeParts(key, true, result)
 		}
 		isTruncated = page.IsTruncated
 	}

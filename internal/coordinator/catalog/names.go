@@ -287,7 +287,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 	}
 	if hasUpload {
 		t.remove(uploadKey)
-		t.removeParts(uploadKey, result)
+		t.removeParts(uploadKey, change.Kind == wire.ChangeName_KIND_ABORT_UPLOAD, result)
 	}
 	return wire.NameResult_STATUS_OK
 }
@@ -413,9 +413,18 @@ func (t *shardTransaction) releaseReference(object *wire.ObjectRecord, result *w
 	}
 }
 
-func (t *shardTransaction) removeParts(uploadKey []byte, result *wire.NameResult) {
+// markExpired follows the release of a reference, and sets wire.FileReference.IsExpired.
+func (t *shardTransaction) markExpired(fileID, reference []byte) {
+	if t.hasCatalogVersion5() {
+		t.write(makeReleasedKey(reference), &wire.FileReference{FileId: fileID, Reference: reference, IsExpired: true})
+	}
+}
+
+func (t *shardTransaction) removeParts(uploadKey []byte, isAborted bool, result *wire.NameResult) {
 	t.visitParts(uploadKey, func(name *wire.FileName, part *wire.ObjectRecord) {
-		t.releaseReference(part, result)
+		if t.releaseReference(part, result); isAborted {
+			t.markExpired(part.FileId, part.Reference)
+		}
 		t.replaceObject(name, part, nil, 0)
 	})
 }
@@ -513,8 +522,10 @@ func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {
 // listRemainingReferences implements wire.SettleReferences.ListsRemaining.
 func (t *shardTransaction) listRemainingReferences(removed []*wire.FileReference) (remaining []*wire.FileReference) {
 	const maxReferencesPerFile = 32
+	isListed := map[string]bool{}
 	for _, entry := range removed {
-		if file := t.readFile(entry.FileId); file.NameReferenceCount > 0 && !file.HasHashReference {
+		if file := t.readFile(entry.FileId); file.NameReferenceCount > 0 && !file.HasHashReference && !isListed[string(entry.FileId)] {
+			isListed[string(entry.FileId)] = true
 			references, err := ReadOldestReferences(t.batch, entry.FileId, maxReferencesPerFile)
 			t.fail(err)
 			for _, reference := range references {

@@ -256,4 +256,7 @@ func (t *shardTransaction) expireVersions(clockMs int64, result *wire.NameResult
 			t.expireVersion(name, result)
 		}
 	}
+	for _, entry := range result.References {
+		t.markExpired(entry.FileId, entry.Reference)
+	}
 }

@@ -5,7 +5,6 @@ package namechanges
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
@@ -69,32 +67,11 @@ func TestOverwriteWithoutRetentionDeletesContentOfInterruptedCopy(t *testing.T) 
 	c.waitForDeletion(content)
 }
 
-// checkDeletionBeforeSweep returns an error if content outlasts the release of its last name. It requires the later sweep to delete it.
-func (c testCluster) checkDeletionBeforeSweep(content []byte) (symptom error) {
-	c.T.Helper()
-	store, earlierCutoff := c.openStore(c.Client()), time.Now().Add(-time.Hour)
-	c.Require(store.Sweep(c.T.Context(), earlierCutoff, earlierCutoff)) // It only removes the released references.
-	if status := c.WaitForAnswer(0, http.MethodHead, makeFilePath(content), nil).StatusCode; status != http.StatusNotFound {
-		symptom = fmt.Errorf("a file without a name has status %d; expected 404", status)
-	}
-	c.Require(store.Sweep(c.T.Context(), time.Now(), earlierCutoff))
-	c.waitForDeletion(content)
-	return symptom
-}
-
 func TestExpiryOfVersionDeletesContentOfInterruptedCopy(t *testing.T) {
 	c, content := startClusterWithRetention(t, time.Millisecond), makeContent()
 	c.interruptCopy(c.putObject("source", content).Name, "copy")
 	c.deleteObject("source")
-	store := c.openStore(c.Client())
-	c.WaitUntil(func() error {
-		versionCount, err := store.CountFileVersions(t.Context(), sha256.Sum256(content))
-		if versionCount > 0 {
-			err = fmt.Errorf("the file has %d versions; expected 0", versionCount)
-		}
-		return err
-	})
-	testutil.ExpectFailure(t, "an interrupted write keeps the content of an expired version for an hour", c.checkDeletionBeforeSweep(content))
+	c.waitForDeletion(content)
 }
 
 func TestMultipartAbortDeletesContentOfInterruptedPart(t *testing.T) {
@@ -108,7 +85,36 @@ func TestMultipartAbortDeletesContentOfInterruptedPart(t *testing.T) {
 		return store.PutSlice(ctx, name, uploadID, 2, names.SliceObject(source, 0, source.Size))
 	})
 	c.Require(store.AbortUpload(t.Context(), name, uploadID))
-	testutil.ExpectFailure(t, "an interrupted write keeps the content of an aborted upload's part for an hour", c.checkDeletionBeforeSweep(content))
+	c.waitForDeletion(content)
+}
+
+// The parts' releases share commands. Each content has two interrupted copies, and every second one a later name.
+func TestMultipartAbortKeepsOnlyContentWithOtherNames(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	store, name := c.openStore(c.Client()), names.Name{Bucket: bucket, Key: "video"}
+	uploadID := *c.prepareUpload(c.NewS3Client(0), name.Key, makeContent()).id
+	contents := make([][]byte, 12)
+	for index := range contents {
+		contents[index] = makeContent()
+		sourceName := c.putObject("source", contents[index]).Name
+		source, err := store.Stat(ctx, names.Name(sourceName))
+		c.Require(err)
+		_, err = store.PutSlice(ctx, name, uploadID, 2+index, names.SliceObject(source, 0, source.Size))
+		c.Require(err)
+		c.interruptCopy(sourceName, fmt.Sprint("first-copy-", index))
+		c.interruptCopy(sourceName, fmt.Sprint("second-copy-", index))
+		if index%2 == 0 {
+			c.putObject(fmt.Sprint("other-", index), contents[index])
+		}
+		c.Require(c.API.PurgeObject(ctx, sourceName))
+	}
+	c.Require(store.AbortUpload(ctx, name, uploadID))
+	for index := 1; index < len(contents); index += 2 {
+		c.waitForDeletion(contents[index])
+	}
+	for index := 0; index < len(contents); index += 2 {
+		c.requireContent(makeFilePath(contents[index]), contents[index])
+	}
 }
 
 func TestSlowCopyBesidePurgeNamesNoDeletedFile(t *testing.T) {

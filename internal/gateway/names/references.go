@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -59,18 +60,61 @@ func (s *Store) removeUnnamedReferences(ctx context.Context, released *wire.File
 func (s *Store) removeOverwrittenReference(ctx context.Context, entry *wire.FileReference) {
 	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
 	defer cancel()
-	command := &wire.SettleReferences{Removed: []*wire.FileReference{entry}, ListsRemaining: s.hasCatalogVersion5()}
-	result, _ := s.settleReferences(ctx, s.getFileShard(entry), command)
-	s.removeLeadingUnnamed(ctx, result.GetReferences())
+	_ = s.removeEndedReferences(ctx, s.getFileShard(entry), []*wire.FileReference{entry}) // The background release repeats the removal.
 }
 
-// removeLeadingUnnamed removes references of a file, or shares of a charge, up to the first that is in use. They belong to writes that are
-// interrupted, or that start again. After a failure, the sweep removes them.
-func (s *Store) removeLeadingUnnamed(ctx context.Context, entries []*wire.FileReference) {
+// removeEndedReferences removes references whose names have ended from their files in fileShard, and ends each file that has no other name.
+func (s *Store) removeEndedReferences(ctx context.Context, fileShard *shard, entries []*wire.FileReference) error {
+	command := &wire.SettleReferences{Removed: entries, ListsRemaining: s.hasCatalogVersion5()}
+	result, err := s.settleReferences(ctx, fileShard, command)
+	s.removeLeadingUnnamed(ctx, result.GetReferences())
+	return err
+}
+
+// removeReleasedReferences takes entries of wire.NameTable_NAME_TABLE_RELEASED. Only the expired ones abort other writes of their content:
+// the reference of a cancelled write would abort its client's retry.
+func (s *Store) removeReleasedReferences(ctx context.Context, fileShard *shard, entries []*wire.FileReference) error {
+	var expired, others []*wire.FileReference
 	for _, entry := range entries {
-		if isRemoved, _ := s.removeIfUnnamed(ctx, entry); !isRemoved {
-			return
+		if entry.IsExpired {
+			expired = append(expired, entry)
+		} else {
+			others = append(others, entry)
 		}
+	}
+	if len(others) > 0 {
+		if _, err := s.settleReferences(ctx, fileShard, &wire.SettleReferences{Removed: others}); err != nil {
+			return err
+		}
+	}
+	if len(expired) == 0 {
+		return nil
+	}
+	return s.removeEndedReferences(ctx, fileShard, expired)
+}
+
+// removeLeadingUnnamed removes the references of each file, or the shares of each charge, up to the first that is in use. They belong to
+// writes that are interrupted, or that start again. All are in one shard, and each file's are adjacent. After a failure, the sweep removes them.
+func (s *Store) removeLeadingUnnamed(ctx context.Context, entries []*wire.FileReference) {
+	for len(entries) > 0 {
+		groups := map[uint32][]*wire.FileReference{}
+		var rest []*wire.FileReference
+		for index, entry := range entries {
+			if index > 0 && bytes.Equal(entry.FileId, entries[index-1].FileId) {
+				rest = append(rest, entry)
+			} else if len(entry.Reference) == wire.ReferenceSize {
+				nameShardIndex := wire.GetReferenceShard(entry.Reference)
+				groups[nameShardIndex] = append(groups[nameShardIndex], entry)
+			}
+		}
+		isRemoved := map[string]bool{}
+		for _, nameShardIndex := range slices.Sorted(maps.Keys(groups)) {
+			removed, _ := s.removeUnnamed(ctx, groups[nameShardIndex])
+			for _, entry := range removed {
+				isRemoved[string(entry.FileId)] = true
+			}
+		}
+		entries = slices.DeleteFunc(rest, func(entry *wire.FileReference) bool { return !isRemoved[string(entry.FileId)] })
 	}
 }
 
@@ -79,13 +123,21 @@ func (s *Store) removeIfUnnamed(ctx context.Context, entry *wire.FileReference) 
 	if len(entry.Reference) != wire.ReferenceSize {
 		return false, nil
 	}
-	fileShard, command := s.getFileShard(entry), &wire.AbortReferences{References: []*wire.FileReference{entry}, IncludesRecent: true}
-	aborted, err := s.abortReferences(ctx, fileShard, wire.GetReferenceShard(entry.Reference), command)
+	removed, err := s.removeUnnamed(ctx, []*wire.FileReference{entry})
+	return len(removed) > 0, err
+}
+
+// removeUnnamed is removeIfUnnamed for entries that all have one file shard and one name shard.
+func (s *Store) removeUnnamed(ctx context.Context, entries []*wire.FileReference) (removed []*wire.FileReference, err error) {
+	fileShard, command := s.getFileShard(entries[0]), &wire.AbortReferences{References: entries, IncludesRecent: true}
+	aborted, err := s.abortReferences(ctx, fileShard, wire.GetReferenceShard(entries[0].Reference), command)
 	if len(aborted) == 0 {
-		return false, err
+		return nil, err
 	}
-	_, err = s.settleReferences(ctx, fileShard, &wire.SettleReferences{Removed: aborted})
-	return err == nil, err
+	if _, err := s.settleReferences(ctx, fileShard, &wire.SettleReferences{Removed: aborted}); err != nil {
+		return nil, err
+	}
+	return aborted, nil
 }
 
 // abortReferences returns those references of command that may be removed from their files, because they have no name and

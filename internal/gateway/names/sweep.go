@@ -184,7 +184,7 @@ func (s *Store) releaseReferences(ctx context.Context, nameShard *shard) error {
 		var commits sync.WaitGroup
 		for fileShard, group := range groups {
 			commits.Go(func() {
-				_, settleErr := s.settleReferences(ctx, fileShard, &wire.SettleReferences{Removed: group})
+				settleErr := s.removeReleasedReferences(ctx, fileShard, group)
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err = errors.Join(err, settleErr); settleErr == nil {

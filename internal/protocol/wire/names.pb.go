@@ -1122,9 +1122,12 @@ func (x *MultipartRecord) GetCreatorAccessKey() string {
 }
 
 type FileReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileId        []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
-	Reference     []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileId    []byte                 `protobuf:"bytes,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Reference []byte                 `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	// In NAME_TABLE_RELEASED: the reference is that of an expired version or of an aborted upload's part. No request removes it, so its
+	// release also ends the file's unnamed references. It needs catalog version 5.
+	IsExpired     bool `protobuf:"varint,700,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1174,13 @@ func (x *FileReference) GetReference() []byte {
 		return x.Reference
 	}
 	return nil
+}
+
+func (x *FileReference) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
+	}
+	return false
 }
 
 type NameCommand struct {
@@ -3713,10 +3723,12 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x13deleted_modified_ms\x18\x14 \x01(\x03R\x11deletedModifiedMs\x12\x1b\n" +
 	"\tmarker_ms\x18\x15 \x01(\x03R\bmarkerMs\x12'\n" +
 	"\x04tags\x18\x84\x02 \x03(\v2\x12.holdfast.wire.TagR\x04tags\x12-\n" +
-	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"F\n" +
+	"\x12creator_access_key\x18\xac\x02 \x01(\tR\x10creatorAccessKey\"f\n" +
 	"\rFileReference\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\fR\treference\"\xec\v\n" +
+	"\treference\x18\x02 \x01(\fR\treference\x12\x1e\n" +
+	"\n" +
+	"is_expired\x18\xbc\x05 \x01(\bR\tisExpired\"\xec\v\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
