@@ -1,18 +1,21 @@
-# An overwrite that fits gets 403 beside another change of its key
+# An overwrite that fitted got 403 beside another change of its key
 
-**Open. Found by** a model tester, on real processes. The fourth release has it too.
+**Found by** a model tester, on real processes. The fourth release has it too.
 
-**How it shows.** A bucket without retention has a quota of 1,000 bytes and one key. Three clients overwrite that with 500 to 1,000 bytes at one gateway, and 1 to 4 of 120 requests get 403 (at 8decf2f5).
-An overwrite beside a delete of its key can get it too. Nothing is lost, and the quota is not exceeded.
+**How it showed.** A bucket without retention had a quota of 1,000 bytes and one key. Three clients overwrote that with 500 to 1,000 bytes at one gateway, and 1 to 4 of 120 requests got 403 (at 8decf2f5).
+An overwrite beside a delete of its key could get it too. Nothing was lost, and the quota was not exceeded.
 
-**Cause.** `CheckQuota`, `checkFit` and `checkReservation` read the usage, and then the key's object. The shard's `admitGrowth` reads that object later still.
-If it has shrunk or ended in between, its former bytes count as used, and not as replaced. For a moved object, the usage also has both objects until `removeShares` has ended the old charge.
+**Cause.** `CheckQuota`, `checkFit` and `checkReservation` read the usage, and then the key's object. The shard's `admitGrowth` read that object later still.
+If it had shrunk or ended in between, its former bytes counted as used, and not as replaced. For a moved object, the usage also has both objects until the old charge has ended.
 
-**Fixes considered.** None was built.
+**Fix.** All three, and the dry run, decide in `checkReplacement`. It reads the key's object and its shard's usage from one snapshot, and takes only the other shards from the earlier reading.
+If the bucket has charges, a refusal stands only after a release of that shard's references and a second reading, around which the key had the same share.
+A shard that finds more growth than the gateway admitted no longer refuses for good. The gateway checks again, and answers 503 after 32 attempts.
 
-- Reading the object before the usage has the opposite error when the object grows.
-- Reading the usage again after a refusal only makes the race rarer.
-- A complete fix refuses only if the key had one version before and after the reading, in all three functions. It also repeats the write after `STATUS_QUOTA_EXCEEDED`, which is final today,
-  and first ends any charge that the key's former object has left. That changes every refusal under a quota, and needs a fault test of its own.
+**Rejected.** Reading the object before the usage has the opposite error when the object grows. Comparing the object before and after the reading misses a key that was absent both times, and starves on a busy key.
 
-**Test.** `TestOverwriteFitsAfterConcurrentDeleteOfItsKey` is an expected failure. It deletes the key between the reading and the commit.
+**Tests.** `TestOverwriteFitsAfterConcurrentDeleteOfItsKey` puts a delete, an interrupted delete and a smaller overwrite before each call of an overwrite, for a plain and a moved object. All six cases fail without the fix.
+The tester's script then had no 403 in 406 overwrites.
+
+**Cost.** The read of the replaced object shares no call with other reads. In a bucket with moved objects, a refusal reads all shards twice, and waits for a release, of which a shard has one in 50 ms.
+Until the coordinators are upgraded, they take no snapshot. By the code, a 403 is still possible if a whole move to the key, and that object's end, fall between the two readings.

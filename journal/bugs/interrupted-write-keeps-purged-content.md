@@ -24,6 +24,12 @@ A model tester showed the same for a last name that is overwritten without reten
 It does not use the delete's call, which waits for every gateway's lease. An overwrite with equal content aborts nothing, because concurrent uploads of one content would restart each other.
 `TestOverwriteWithoutRetentionDeletesContentOfInterruptedCopy` fails without the fix. The cost is one Raft entry if the replaced content has other names.
 
-The background release of an expired version, or of an aborted upload's parts, aborts nothing. It cannot tell those references from that of a cancelled write, whose release would abort the client's retry.
-An interrupted write then keeps its content for its own hour, as it does if the content never had a name.
-`TestExpiryOfVersionDeletesContentOfInterruptedCopy` and `TestMultipartAbortDeletesContentOfInterruptedPart` are the expected failures. Both also require that the sweep deletes the content.
+## Expiries and multipart aborts
+
+The background release aborted nothing, because it could not tell an expired version's reference from that of a cancelled write, whose release would abort the client's retry. An interrupted write then kept its content for its own hour.
+The shard now marks the released references of expired versions and of aborted uploads' parts, and the release treats those like an overwritten one. It aborts the oldest references of all their files with one command for each name shard.
+
+`TestExpiryOfVersionDeletesContentOfInterruptedCopy`, `TestMultipartAbortDeletesContentOfInterruptedPart` and `TestMultipartAbortKeepsOnlyContentWithOtherNames` fail without the fix.
+
+The cost is a Raft entry in each shard that has the oldest other name of such content. An upload of that content that is between its two commits may start again. If the release fails after the removal, or a gateway of the fourth release runs it, the sweep takes its hour.
+So it does for content that never had a name, and for a part that a completion has ended.
