@@ -51,16 +51,35 @@ func TestRefusedUploadIsNotServedDuringCatalogOutage(t *testing.T) {
 	}
 }
 
-func TestRefusedUploadIsNotServedAfterItsHolderRestarts(t *testing.T) {
-	var symptom error
+// statAfterRestart restarts a holder of a refused upload with the snapshot of its pending copies at snapshotIndex. The first is from before the upload.
+func statAfterRestart(t *testing.T, snapshotIndex int) (err error) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
-		file := c.storeRefusedFile(t, g, 20_000)
-		c.peers[0].pendingCopies = pendingcopy.Table{}
-		if c.statInOutage(t, g, file) == nil {
-			symptom = errors.New("Stat found a file whose upload was refused")
+		table, snapshots := &c.peers[0].pendingCopies, make(chan []byte, 2)
+		table.Save = func(snapshot []byte) error {
+			snapshots <- snapshot
+			return nil
 		}
+		table.RecordAppend(0, true, &wire.FileEntry{Generation: 1})
+		file := c.storeRefusedFile(t, g, 20_000)
+		*table = pendingcopy.Table{}
+		testutil.RequireNoError(t, table.Restore([][]byte{<-snapshots, <-snapshots}[snapshotIndex]))
+		err = c.statInOutage(t, g, file)
 	})
-	testutil.ExpectFailure(t, "a holder that restarts forgets that its copy is pending", symptom)
+	return err
+}
+
+func TestRefusedUploadIsNotServedAfterItsHolderRestarts(t *testing.T) {
+	if statAfterRestart(t, 1) == nil {
+		t.Error("Stat found a file whose upload was refused")
+	}
+}
+
+func TestRefusedUploadIsNotServedAfterItsHolderLosesPower(t *testing.T) {
+	var symptom error
+	if statAfterRestart(t, 0) == nil {
+		symptom = errors.New("Stat found a file whose upload was refused")
+	}
+	testutil.ExpectFailure(t, "a holder that loses power can forget that its copy is pending", symptom)
 }
 
 func refuseAnnouncements(peer *mockPeer, err error) {

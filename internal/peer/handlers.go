@@ -174,6 +174,8 @@ func (d *daemon) handleInventory(_ context.Context, request *wire.InventoryReque
 	wasIncomplete := d.store.HasUnavailablePack(request.Shard)
 	response := &wire.InventoryResponse{Volumes: d.store.ListInventory(request.Shard), DamagedVolumes: d.store.ListDamagedVolumes(request.Shard)}
 	response.StagedPlacements, response.PendingVolumes = d.store.ListStagedPlacements(request.Shard), d.pendingCopies.ListVolumes(response.Volumes)
-	response.IsIncomplete = wasIncomplete || d.store.HasUnavailablePack(request.Shard)
+	if response.IsIncomplete = wasIncomplete || d.store.HasUnavailablePack(request.Shard); !response.IsIncomplete {
+		d.pendingCopies.ForgetAbsentCopies(request.Shard, response.Volumes)
+	}
 	return response, nil
 }

@@ -199,6 +199,7 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	d.uplink.Store(link.NewUplink(0))
 	d.uplink.Load().RestoreMeasurement(loadMeasurement(d.directory))
 	d.startTotals = loadTotals(d.directory)
+	d.restorePendingCopies()
 	d.updater.attempt.Store(new(loadAttempt(d.directory)))
 	storedQuotaBytes := settings.QuotaBytes
 	if config.UpdateSettings != nil {

@@ -102,11 +102,7 @@ func (d *daemon) savePositions() error {
 	if len(d.positions.unsaved) == 0 {
 		return nil
 	}
-	// Without its settings, the directory is the mount point of a drive that is away.
-	if _, err := os.Stat(filepath.Join(d.directory, settingsFileName)); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(filepath.Join(d.directory, positionsFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := d.openStateFile(positionsFileName)
 	if err != nil {
 		return err
 	}

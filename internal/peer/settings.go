@@ -188,7 +188,16 @@ const revocationsFileName = "holdfast-revocations"
 
 // stateFileNames are the files that a peer keeps beside its packs, in the order of their deletion.
 var stateFileNames = []string{
-	uplinkFileName, budgetFileName, totalsFileName, updateFileName, positionsFileName, revocationsFileName, IdentityFileName, settingsFileName,
+	uplinkFileName, budgetFileName, totalsFileName, updateFileName, positionsFileName, pendingCopiesFileName, revocationsFileName, IdentityFileName, settingsFileName,
+}
+
+// openStateFile opens or creates a file that is overwritten in place.
+func (d *daemon) openStateFile(name string) (*os.File, error) {
+	// Without its settings, the directory is the mount point of a drive that is away.
+	if _, err := os.Stat(filepath.Join(d.directory, settingsFileName)); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(filepath.Join(d.directory, name), os.O_WRONLY|os.O_CREATE, 0o600)
 }
 
 // removePeerFiles deletes everything that a peer wrote but the lock file. The settings go last, so that a start after

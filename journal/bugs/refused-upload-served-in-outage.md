@@ -26,11 +26,19 @@ Then any volunteer who switches off during a write blocks that content for up to
 The fix withholds, because a wrong answer is worse than a 503. That takes all of these: the catalog is down, no location index has the file, and every holder that got the announcement is offline.
 `TestFileIsFoundOnHolderThatMissedItsAnnouncement` is the expected failure.
 
+## Restarts of a holder
+
+The marks were in memory, so a holder that restarted answered as before the fix. It now writes all its marks to one file before it writes a marked copy, and before it answers an announcement. The first inventory after a start drops those without a copy.
+`TestOutageServesNoRefusedUploadAfterItsHoldersWereKilled` fails without that on real processes, and `TestRefusedUploadIsNotServedAfterItsHolderRestarts` has the gateway's side.
+
+The cost is two small writes for each copy, which concurrent uploads share, and no sync. It was not measured. A holder that missed an announcement now also withholds its copy after a restart, until its next inventory.
+So can one that loses power before the announcement has reached its disk.
+
 ## What remains
 
-A peer of an earlier release has no marks, and one that restarts loses them (`TestRefusedUploadIsNotServedAfterItsHolderRestarts`). Both answer as before the fix.
+A peer of an earlier release has no marks. One that loses power before its kernel has written the file, or cannot write it, loses the latest (`TestRefusedUploadIsNotServedAfterItsHolderLosesPower`). Both answer as before the fix.
 
-**Left to try.** A copy's record has three unused bytes, which could hold the mark. The announcement must then be synced too, or a power loss would hide acknowledged files. That is a second record and a second sync on a volunteer's disk before each acknowledgement.
+**Not built.** A sync of that file would be a second one on a volunteer's disk before each acknowledgement. A copy's record has three unused bytes, which could hold the mark instead, but that changes the packs' format.
 
 ## Uploads by name
 

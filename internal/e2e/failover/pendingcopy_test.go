@@ -13,6 +13,14 @@ import (
 )
 
 func TestOutageServesAcknowledgedUploadAndNotRefusedOne(t *testing.T) {
+	checkOutageAfterRefusal(t, false)
+}
+
+func TestOutageServesNoRefusedUploadAfterItsHoldersWereKilled(t *testing.T) {
+	checkOutageAfterRefusal(t, true)
+}
+
+func checkOutageAfterRefusal(t *testing.T, restartsHolders bool) {
 	c := clustertest.Start(t, func(options *localcluster.Options) {
 		options.Peers, options.Settings.Target = localcluster.GeneratePeers(3), 3
 	})
@@ -23,6 +31,12 @@ func TestOutageServesAcknowledgedUploadAndNotRefusedOne(t *testing.T) {
 	c.Require(err)
 	if response.StatusCode != http.StatusServiceUnavailable {
 		t.Fatalf("the upload has status %d; expected 503", response.StatusCode)
+	}
+	if restartsHolders {
+		c.ApplyToNodes(c.KillNode, peers...)
+		c.ApplyToNodes(c.StartNode, peers...)
+		// An upload needs all three peers.
+		c.WaitForAnswer(0, http.MethodPut, "/v1/files", clustertest.MakeContent(20_000))
 	}
 	c.Require(c.KillNode("coordinator-0"))
 	response, err = c.SendRequest(0, http.MethodGet, fmt.Sprintf("/v1/files/%x", sha256.Sum256(refused)), nil)

@@ -1,7 +1,6 @@
 // Package pendingcopy tracks which of a peer's copies may belong to an upload that was never committed.
 //
 // A gateway without the catalog takes a peer's copy for evidence that its file exists, unless the copy is pending.
-// The state is in memory, so after a restart no copy is pending.
 package pendingcopy
 
 import (
@@ -15,23 +14,45 @@ import (
 
 // Table is empty as a zero value, and safe for concurrent use.
 type Table struct {
-	mutex   sync.Mutex
-	volumes map[uint64]volumeState
+	// Save, if not nil, stores the argument of a later Restore. It returns before the call that has changed the pending copies.
+	// After an error, the next append or announcement repeats it.
+	Save      func(snapshot []byte) error
+	saveMutex sync.Mutex // taken first
+
+	mutex sync.Mutex
+	// pending and committed are disjoint. committed keeps a late append from making a copy pending again.
+	pending, committed generationSets
+	// restored has the generations from Restore that no append has had since.
+	restored  generationSets
+	isUnsaved bool
 }
 
-// volumeState has disjoint sets of generations. committed keeps a late append from making a copy pending again.
-type volumeState struct{ pending, committed seqset.Set }
+// generationSets has a set for each volume ID, and no empty one.
+type generationSets map[uint64]seqset.Set
 
-func (t *Table) addGenerations(volumeID uint64, added volumeState) {
+func (s *generationSets) setGenerations(volumeID uint64, generations seqset.Set) {
+	switch {
+	case generations.IsEmpty():
+		delete(*s, volumeID)
+	case *s == nil:
+		*s = generationSets{volumeID: generations}
+	default:
+		(*s)[volumeID] = generations
+	}
+}
+
+// setPending requires t.mutex.
+func (t *Table) setPending(volumeID uint64, generations seqset.Set) {
+	t.isUnsaved = t.isUnsaved || generations != t.pending[volumeID]
+	t.pending.setGenerations(volumeID, generations)
+}
+
+func (t *Table) addGenerations(volumeID uint64, pending, committed seqset.Set) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.volumes == nil {
-		t.volumes = map[uint64]volumeState{}
-	}
-	state := t.volumes[volumeID]
-	state.committed = state.committed.Union(added.committed)
-	state.pending = state.pending.Union(added.pending).Subtract(state.committed)
-	t.volumes[volumeID] = state
+	t.committed.setGenerations(volumeID, t.committed[volumeID].Union(committed))
+	t.restored.setGenerations(volumeID, t.restored[volumeID].Subtract(pending))
+	t.setPending(volumeID, t.pending[volumeID].Union(pending).Subtract(t.committed[volumeID]))
 }
 
 // RecordAppend precedes the write of files. isPending is that of their request.
@@ -44,10 +65,11 @@ func (t *Table) RecordAppend(volumeID uint64, isPending bool, files ...*wire.Fil
 		}
 	}
 	if isPending {
-		t.addGenerations(volumeID, volumeState{pending: seqset.Of(generations...)})
+		t.addGenerations(volumeID, seqset.Of(generations...), "")
 	} else {
-		t.addGenerations(volumeID, volumeState{committed: seqset.Of(generations...)})
+		t.addGenerations(volumeID, "", seqset.Of(generations...))
 	}
+	t.saveChanges()
 }
 
 // HandleAnnouncement serves wire.AnnounceCommits.
@@ -57,8 +79,9 @@ func (t *Table) HandleAnnouncement(_ context.Context, request *wire.AnnounceComm
 		if err != nil {
 			return nil, link.Errorf(link.CodeInvalid, "generations of volume %016x: %v", volume.VolumeId, err)
 		}
-		t.addGenerations(volume.VolumeId, volumeState{committed: generations})
+		t.addGenerations(volume.VolumeId, "", generations)
 	}
+	t.saveChanges()
 	return nil, nil
 }
 
@@ -67,7 +90,7 @@ func (t *Table) MarkFiles(files []*wire.LocatedFile) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, located := range files {
-		located.IsPending = t.volumes[located.VolumeId].pending.Contains(located.File.Generation)
+		located.IsPending = t.pending[located.VolumeId].Contains(located.File.Generation)
 	}
 }
 
@@ -76,7 +99,7 @@ func (t *Table) ListVolumes(inventory []*wire.VolumeInventory) (volumes []*wire.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, listed := range inventory {
-		if pending := t.volumes[listed.VolumeId].pending.Intersect(seqset.Set(listed.Generations)); !pending.IsEmpty() {
+		if pending := t.pending[listed.VolumeId].Intersect(seqset.Set(listed.Generations)); !pending.IsEmpty() {
 			volumes = append(volumes, &wire.VolumeInventory{VolumeId: listed.VolumeId, Generations: []byte(pending)})
 		}
 	}
