@@ -214,24 +214,35 @@ func isUndoneUpload(first *wire.NameResult, file *catalogpb.FileRecord) bool {
 	return file.State != catalogpb.FileRecord_STATE_COMMITTED || len(first.References) == 0 && !file.HasHashReference
 }
 
+// readPeriodRecord reads the record with id of the current or the previous period.
+func readPeriodRecord(reader pebble.Reader, prefix byte, id []byte, record proto.Message) (isFound bool, err error) {
+	state := &wire.ChangeLog{}
+	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); !hasLog {
+		return false, err
+	}
+	if isFound, err = readRecord(reader, makePeriodKey(prefix, state.Period, id), record); isFound || err != nil {
+		return isFound, err
+	}
+	return readRecord(reader, makePeriodKey(prefix, state.Period-1, id), record)
+}
+
 // FindRequest returns the recorded result of a client's request, or nil.
 func FindRequest(reader pebble.Reader, requestKey []byte) (*wire.NameResult, error) {
 	if len(requestKey) == 0 {
 		return nil, nil
 	}
-	state := &wire.ChangeLog{}
-	if hasLog, err := readRecord(reader, makeChangeLogKey(), state); !hasLog {
+	first := &wire.NameResult{}
+	if isRecorded, err := readPeriodRecord(reader, prefixRequest, requestKey, first); !isRecorded || err != nil {
 		return nil, err
 	}
-	for _, period := range []uint64{state.Period, state.Period - 1} {
-		first := &wire.NameResult{}
-		if isRecorded, err := readRecord(reader, makePeriodKey(prefixRequest, period, requestKey), first); err != nil {
-			return nil, err
-		} else if isRecorded {
-			return first, nil
-		}
-	}
-	return nil, nil
+	return first, nil
+}
+
+// FindRecentChange implements wire.FindRequestRequest.RecordKey.
+func FindRecentChange(reader pebble.Reader, recordKey []byte) (*wire.NameResult, error) {
+	hash := sha256.Sum256(recordKey)
+	isRecorded, err := readPeriodRecord(reader, prefixRecentChange, hash[:], &wire.RecentChange{})
+	return &wire.NameResult{IsRecentlyChanged: isRecorded}, err
 }
 
 // IsRepeatedUpload reports whether an upload with requestKey has succeeded, and was then undone by a delete.

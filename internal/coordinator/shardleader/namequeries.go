@@ -48,6 +48,9 @@ func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDe
 
 // FindRequest reads the recorded result of a client's request linearizably.
 func (n *nameService) FindRequest(ctx context.Context, request *wire.FindRequestRequest) (*wire.NameResult, error) {
+	if len(request.RecordKey) > 0 {
+		return readCurrentState(ctx, n.Group, request.RecordKey, catalog.FindRecentChange)
+	}
 	return readCurrentState(ctx, n.Group, request.RequestKey, func(reader pebble.Reader, requestKey []byte) (*wire.NameResult, error) {
 		first, err := catalog.FindRequest(reader, requestKey)
 		if first != nil {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -130,4 +132,50 @@ func TestRetryOfUploadSucceedsAfterItsBucketWasDeleted(t *testing.T) {
 	sendRequests(http.StatusOK, "first")
 	sendRequests(http.StatusNotFound, "second")
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, "/v1/buckets/family", nil)
+}
+
+func TestRetryOfAttachmentSucceedsAfterItsContentWasPurged(t *testing.T) {
+	c := startCluster(t, nil)
+	for _, query := range []string{"", "&overwrite=false"} {
+		path := makePath("objects", "family/second") + "?attach=" + computeHash(c.putNewContent("family/first")) + query
+		c.requireRepeatable(http.StatusOK, http.MethodPut, path, nil, func() {
+			c.Require(c.API.PurgeObject(t.Context(), client.Name{Bucket: "family", Key: "first"}))
+			c.Require(c.API.PurgeObject(t.Context(), client.Name{Bucket: "family", Key: "second"}))
+		})
+		c.RequireStatus(http.StatusNotFound, http.MethodPut, path, nil, "Idempotency-Key", "other")
+		c.RequireStatus(http.StatusNotFound, http.MethodGet, makePath("objects", "family/second"), nil)
+	}
+}
+
+func TestRetryOfUploadSucceedsAfterOtherKeyTookItsSpace(t *testing.T) {
+	c, content := startCluster(t, nil), makeContent()
+	c.setQuota("family", len(content))
+	c.requireRepeatable(http.StatusOK, http.MethodPut, makePath("objects", "family/first"), content, func() {
+		c.Require(c.API.PurgeObject(t.Context(), client.Name{Bucket: "family", Key: "first"}))
+		c.putNewContent("family/second")
+	})
+	c.RequireStatus(http.StatusForbidden, http.MethodPut, makePath("objects", "family/first"), content, "Idempotency-Key", "other")
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, makePath("objects", "family/first"), nil)
+}
+
+func TestRetryOfPartCopySucceedsAfterItsSourceWasDeleted(t *testing.T) {
+	c, bucket, key := startCluster(t, nil), new("family"), new("video")
+	api := c.NewS3Client(0)
+	c.putNewContent("family/source")
+	upload, err := api.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: bucket, Key: key})
+	c.Require(err)
+	copyPart := func(idempotencyKey string) (*s3.UploadPartCopyOutput, error) {
+		input := &s3.UploadPartCopyInput{Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), CopySource: new("family/source")}
+		return api.UploadPartCopy(t.Context(), input, s3.WithAPIOptions(smithyhttp.SetHeaderValue("Idempotency-Key", idempotencyKey)))
+	}
+	first, err := copyPart("first")
+	c.Require(err)
+	c.deleteObject("family/source")
+	repeated, err := copyPart("first")
+	if c.Require(err); *repeated.CopyPartResult.ETag != *first.CopyPartResult.ETag {
+		t.Errorf("the second attempt has the ETag %s; expected %s", *repeated.CopyPartResult.ETag, *first.CopyPartResult.ETag)
+	}
+	if _, err := copyPart("second"); err == nil {
+		t.Error("a new copy of the deleted source has succeeded")
+	}
 }

@@ -82,8 +82,8 @@ func (s *Store) CheckQuota(ctx context.Context, name Name, uploadID string, part
 		if size-existing.GetSize() <= max(freeBytes, 0) {
 			return nil
 		}
-		// An earlier attempt may have filled the quota with a version that has ended since. Its request key needs the body.
-		if earlier, err := shard.findRecord(ctx, shard.newVersionScan(name, MaxListEntries), func(version *Object) bool { return version.Size == size }); earlier != nil || err != nil {
+		// The request key needs the body.
+		if mayBeRepeated, err := s.mayRepeatChange(ctx, shard, makeReplacedKey(change)); mayBeRepeated || err != nil {
 			return err
 		}
 		return newQuotaError(name.Bucket, size, freeBytes, *quotaBytes)
@@ -117,13 +117,17 @@ func (s *Store) checkReplacement(ctx context.Context, shard *shard, change *wire
 	return newQuotaContentionError(change.Bucket)
 }
 
-// readReplacedRecord returns the object of change's key or, with an upload ID, its part, and the bucket's usage in the same state of the
-// shard. existing is nil if there is none.
-func (s *shard) readReplacedRecord(ctx context.Context, change *wire.ChangeName) (existing *Object, usage *wire.BucketUsage, err error) {
-	keys := [][]byte{wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key), wire.MakeNameKey(wire.NameTable_NAME_TABLE_USAGE, change.Bucket)}
+// makeReplacedKey returns the key of the object of change or, with an upload ID, of its part.
+func makeReplacedKey(change *wire.ChangeName) []byte {
 	if change.UploadId != "" {
-		keys[0] = wire.MakePartKey(change.UploadId, change.PartNumber)
+		return wire.MakePartKey(change.UploadId, change.PartNumber)
 	}
+	return wire.MakeNameKey(wire.NameTable_NAME_TABLE_OBJECTS, change.Bucket, change.Key)
+}
+
+// readReplacedRecord returns the record at makeReplacedKey or nil, and the bucket's usage in the same state of the shard.
+func (s *shard) readReplacedRecord(ctx context.Context, change *wire.ChangeName) (existing *Object, usage *wire.BucketUsage, err error) {
+	keys := [][]byte{makeReplacedKey(change), wire.MakeNameKey(wire.NameTable_NAME_TABLE_USAGE, change.Bucket)}
 	response, err := callShard(ctx, s, wire.GetNames, &wire.GetNamesRequest{Shard: s.index, Keys: keys, NeedsSnapshot: true})
 	if err != nil {
 		return nil, nil, err

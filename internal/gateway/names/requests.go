@@ -38,6 +38,15 @@ func (s *Store) findRequest(ctx context.Context, shard *shard, requestKey []byte
 	return result, nil
 }
 
+// mayRepeatChange is false if no earlier attempt of the request is recorded for the object or part at recordKey, whatever its content.
+func (s *Store) mayRepeatChange(ctx context.Context, shard *shard, recordKey []byte) (bool, error) {
+	if actor := auth.GetActor(ctx); actor == nil || !actor.MayBeRetry || !s.hasCatalogVersion5() {
+		return false, nil
+	}
+	result, err := callShard(ctx, shard, wire.FindRequest, &wire.FindRequestRequest{Shard: shard.index, RecordKey: recordKey})
+	return result.GetIsRecentlyChanged(), err
+}
+
 // resolveRefusal returns the result of an attempt that has changed name under requestKey, or else failure, which may be nil.
 func (s *Store) resolveRefusal(ctx context.Context, name Name, requestKey []byte, failure error) (*wire.NameResult, error) {
 	// The client repeats its request after the second and third, and the fourth ends its access.
@@ -62,4 +71,19 @@ func (s *Store) resolveWrite(ctx context.Context, name Name, requestKey []byte, 
 		return nil, err
 	}
 	return cmp.Or(result.GetObject(), object), nil
+}
+
+// ResolvePut returns the object that an earlier attempt of the request's unconditional Put or PutUnlessDifferent has committed with the
+// content sha256, or else failure.
+func (s *Store) ResolvePut(ctx context.Context, name Name, sha256 [32]byte, failure error) (*Object, error) {
+	return s.resolveWrite(ctx, name, computeChangeKey(ctx, newPutChange(name, nil, nil), sha256), nil, failure)
+}
+
+// ResolveSlice returns the part that an earlier attempt of the request's PutSlice has committed, or else failure.
+func (s *Store) ResolveSlice(ctx context.Context, name Name, uploadID string, partNumber int, failure error) (*Object, error) {
+	change, err := newPartChange(name, uploadID, partNumber, nil)
+	if err != nil {
+		return nil, failure
+	}
+	return s.resolveWrite(ctx, name, computeChangeKey(ctx, change, Name{}), nil, failure)
 }

@@ -2848,6 +2848,8 @@ type NameResult struct {
 	Cutoffs     *SweepCutoffs `protobuf:"bytes,502,opt,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// With is_repeated: the earlier attempt found its object there already.
 	WasUnchanged bool `protobuf:"varint,503,opt,name=was_unchanged,json=wasUnchanged,proto3" json:"was_unchanged,omitempty"`
+	// FindRequestRequest.record_key has a change that is as recent as the records of requests.
+	IsRecentlyChanged bool `protobuf:"varint,540,opt,name=is_recently_changed,json=isRecentlyChanged,proto3" json:"is_recently_changed,omitempty"`
 	// That of the object that a put has committed.
 	CurrentSinceMs int64 `protobuf:"varint,504,opt,name=current_since_ms,json=currentSinceMs,proto3" json:"current_since_ms,omitempty"`
 	// The result of AddShare.
@@ -3019,6 +3021,13 @@ func (x *NameResult) GetWasUnchanged() bool {
 	return false
 }
 
+func (x *NameResult) GetIsRecentlyChanged() bool {
+	if x != nil {
+		return x.IsRecentlyChanged
+	}
+	return false
+}
+
 func (x *NameResult) GetCurrentSinceMs() int64 {
 	if x != nil {
 		return x.CurrentSinceMs
@@ -3056,9 +3065,11 @@ func (x *NameResult) GetReferencedGeneration() *FileGeneration {
 
 // FindRequestRequest reads, linearizably, the recorded result of a client's request. It has is_repeated only if there is one.
 type FindRequestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	RequestKey    []byte                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RequestKey []byte                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// The key of an object or a part, for NameResult.is_recently_changed. It replaces request_key.
+	RecordKey     []byte `protobuf:"bytes,3,opt,name=record_key,json=recordKey,proto3" json:"record_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3103,6 +3114,13 @@ func (x *FindRequestRequest) GetShard() uint32 {
 func (x *FindRequestRequest) GetRequestKey() []byte {
 	if x != nil {
 		return x.RequestKey
+	}
+	return nil
+}
+
+func (x *FindRequestRequest) GetRecordKey() []byte {
+	if x != nil {
+		return x.RecordKey
 	}
 	return nil
 }
@@ -3887,7 +3905,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
 	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\x12(\n" +
-	"\x0flists_remaining\x18\xbc\x05 \x01(\bR\x0elistsRemaining\"\xb7\f\n" +
+	"\x0flists_remaining\x18\xbc\x05 \x01(\bR\x0elistsRemaining\"\xe8\f\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3913,7 +3931,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\tupload_id\x18\xf4\x03 \x01(\tR\buploadId\x12\"\n" +
 	"\fgrowth_bytes\x18\xf5\x03 \x01(\x03R\vgrowthBytes\x126\n" +
 	"\acutoffs\x18\xf6\x03 \x01(\v2\x1b.holdfast.wire.SweepCutoffsR\acutoffs\x12$\n" +
-	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12)\n" +
+	"\rwas_unchanged\x18\xf7\x03 \x01(\bR\fwasUnchanged\x12/\n" +
+	"\x13is_recently_changed\x18\x9c\x04 \x01(\bR\x11isRecentlyChanged\x12)\n" +
 	"\x10current_since_ms\x18\xf8\x03 \x01(\x03R\x0ecurrentSinceMs\x121\n" +
 	"\x05share\x18\x89\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x12F\n" +
 	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\x12\x1e\n" +
@@ -3941,11 +3960,13 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14STATUS_SHARE_ABORTED\x10\x89\x04\x12\x19\n" +
 	"\x14STATUS_CHARGE_LOCKED\x10\x8a\x04\x12\x1d\n" +
 	"\x18STATUS_REFERENCE_ABORTED\x10\xbc\x05B\x16\n" +
-	"\x14_unpurged_version_idJ\x04\b(\x10)\"K\n" +
+	"\x14_unpurged_version_idJ\x04\b(\x10)\"j\n" +
 	"\x12FindRequestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vrequest_key\x18\x02 \x01(\fR\n" +
-	"requestKey\"d\n" +
+	"requestKey\x12\x1d\n" +
+	"\n" +
+	"record_key\x18\x03 \x01(\fR\trecordKey\"d\n" +
 	"\x10ApplyNameRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\acommand\x18\x02 \x01(\v2\x1a.holdfast.wire.NameCommandR\acommandJ\x04\b\x14\x10\x15\"\xab\x01\n" +

@@ -181,6 +181,9 @@ func (h *Handler) storeObject(current exchange, mayOverwrite bool) (*names.Objec
 	var head headRecorder
 	received, err := h.receiveContent(current, &head)
 	if err != nil {
+		if hash := ([32]byte{}); decodeHash(&hash, current.query.Get("attach")) {
+			return h.config.Names.Store.ResolvePut(ctx, current.name, hash, err)
+		}
 		return nil, err
 	}
 	defer received.Close()

@@ -118,7 +118,10 @@ func (h *Handler) copyPart(e *exchange) error {
 			return err
 		})
 	}); err != nil {
-		return convertSourceError(err)
+		if part, err = h.Names.ResolveSlice(e.ctx, e.name, e.getUploadID(), partNumber, err); err != nil {
+			return convertSourceError(err)
+		}
+		original = nil // The earlier attempt may have copied another version.
 	}
 	if err := e.confirmVersionHeader(sourceVersionHeader, original); err != nil {
 		return err
