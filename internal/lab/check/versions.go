@@ -48,8 +48,6 @@ type versionedKey struct {
 	// versionIDs is indexed like the retained versions of the last correct listing.
 	versionIDs []string
 	files      []*file
-	// hasEqualWrite is set by an undelete that changes nothing. Its reference may last until a sweep, which is minutes away.
-	hasEqualWrite bool
 }
 
 func (w *Workload) newVersionedKey(random *rand.Rand) *versionedKey {
@@ -131,11 +129,10 @@ func (k *versionedKey) sendChange(change versionChange, gatewayIndex int) bool {
 	w, probe := k.workload, Probe{Rule: RuleVersions, Start: getTime()}
 	status, answer := k.sendRequest(change.method, gatewayIndex, change.path, body)
 	end := getTime()
-	k.hasEqualWrite = k.hasEqualWrite || change.method == http.MethodPut && change.next.current == k.states[0].current
 	for _, f := range k.files {
 		operation := Operation{File: f.key, Gateway: w.gatewayNames[gatewayIndex], Method: MethodPut, Start: probe.Start, End: end, Status: status}
 		if k.states[0].hasContent(f.sha256) && !change.next.hasContent(f.sha256) {
-			operation.Method, operation.Status, operation.IsPurged = MethodDelete, statusNoAnswer, isSuccess(status) && !k.hasEqualWrite
+			operation.Method, operation.Status, operation.IsPurged = MethodDelete, statusNoAnswer, isSuccess(status)
 		} else if f != change.upload {
 			continue
 		}
