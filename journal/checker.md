@@ -592,9 +592,9 @@ Commit 7b897f43, three clusters on five cores of an overloaded machine, with `--
 
 | Seeds | Requests | Violations |
 | --- | --- | --- |
-| 1 to 21 | 2,565,000 | One file broke `repair-storm` in seed 19. It is not fixed. |
+| 1 to 21 | 2,565,000 | One file broke `repair-storm` in seed 19. |
 
 That file was acknowledged 35 ms before a quorum of coordinators was paused and wiped. Its eight copies arrived, and one holder lost its disk 3 s later. That holder got the file again 9 s after that,
-although seven copies were reachable and the floor was six. [The leader finished the upload, which the checker mistakes for a repair](bugs/completion-reported-as-repair-storm.md). The file never had more than `target` copies.
+although seven copies were reachable and the floor was six. [The gateway had dropped its report of that copy](bugs/completion-reported-as-repair-storm.md). The file never had more than `target` copies.
 
 An earlier run of seeds 1 to 3 with the flags of `make check` was stopped after 15 minutes, because [its takedowns never completed](bugs/takedown-never-completed-beside-many-uploads.md). No rule limits a takedown's time.

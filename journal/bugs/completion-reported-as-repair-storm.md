@@ -1,4 +1,4 @@
-# The checker reports the completion of an upload as a repair storm
+# A wiped holder got an initial copy again above the floor
 
 **Found by** the promise checker, once, on seed 19 of [21 short seeds](../checker.md#short-seeds-after-the-fixes-of-references-and-takedowns).
 
@@ -20,16 +20,26 @@ A lost report leaves the correction to an inventory, but this disk was empty bef
 No log names a copy's state, so the lost report is inferred. Two observations support it:
 
 - The peer lost 258 files, and got four back in the 12 s after its return. Two returned during repeated uploads. The other two returned together at 30.1, and their first copies are both from the last sample before the pause. A repair above the floor would not select those.
-- `TestWipedHolderGetsOnlyUnreportedInitialCopyAgain` replays the order on a shard's leader. The holder gets an unreported copy again, and not a reported one.
+- A script with that order of faults, on real processes, broke `floor` 55 times in one run. With the fix it broke no rule.
 
-**The checker is wrong.** [Promise 4](../../docs/design.md#promises) permits a file's first `target` copies at or above the floor. The leader cannot tell this copy from one that never arrived, and the file never had more than eight.
-`checkFloor` counts every copy that a disk has shown, so it took this one for the ninth. It permits late initial copies only if a fault overlaps the request, and this fault began 35 ms after it.
+**A wrong first answer.** `556427d1` gave the checker an exemption, because the leader cannot tell this copy from one that never arrived. But the gateway could: it had the report, and dropped it.
+[Promise 4](../../docs/design.md#promises) permits only a file's first `target` copies at or above the floor, and this was the ninth. The exemption is gone.
 
-**Fix.** `checkFloor` does not count a copy that repeats the same peer's initial copy, if a server failed before that one's report was due, and a disk fault destroyed it before the server's recovery.
+**Fix.** A gateway keeps the report of a stored copy until a leader has it, and marks it as late after three attempts. It still drops reports of damage, which the next read repeats.
+A late report can follow the inventory of the emptied disk, and would then record a copy that does not exist. So the leader applies it only to a copy that is still undelivered, and then takes that peer's inventory again.
 
-Two changes of the product were considered and not made. Cancelling a wiped holder's undelivered copies needs proof of the wipe, which a volume with no other recorded copy does not give.
-Repeating a report until it succeeds lets it arrive after an inventory of the empty disk, and record a copy that does not exist.
+**Cost.** After an outage, each shard takes one more inventory of the peers in late reports. During one, a gateway holds up to 16,384 reports for each shard, and keeps calling twice a second.
+Reports have a new field. A coordinator of the fourth release ignores it, so during an upgrade it can list a copy of a wiped peer until that peer's hourly inventory.
 
-**Cost.** It is a new exemption of the checker: in that order of faults, a needless copy to the wiped peer would pass.
+**Tests.** The planted bug `CopyReportsAreDropped` is the script above. `TestOnlyReportsOfStoredCopiesOutlastOutage`, `TestWipedHolderGetsNoReportedInitialCopyAgain` and `TestLateReportRestoresNoCorruptCopy` cover the two sides.
+`TestRules/WipedCopyIsReplaced` requires that the checker reports seed 19's history.
 
-**Test.** `TestRules/UnreportedCopyIsDeliveredAgain` fails without it. Its three neighbours show that another recipient, a later outage and a later wipe are still violations.
+## A report that ends with its gateway
+
+If the gateway crashes or is cut off before its report, and the holder loses the copy before the leader's next inventory or delivery, the leader still delivers it again. The checker would report that.
+
+No fix keeps both promises. Take two runs in which the gateway crashes after the acknowledgement, and the peer restarts on the disk that it had before the upload. In one the write had arrived, and in the other it had not.
+Every surviving state is equal in both. The second needs the delivery to complete its first `target` copies, and the first forbids it.
+
+Cancelling the undelivered copies of a peer whose inventory shows other losses would cover most wipes, and was not built. It also cancels copies that never arrived, so it leaves files with fewer copies to save one transfer.
+The file never exceeds `target` here. `TestWipedHolderGetsNoUnreportedInitialCopyAgain` is the expected failure.

@@ -122,7 +122,18 @@ func (l *Leader) Run(ctx context.Context) {
 // ReportCopies records copies that gateways wrote after a commit, or failed to read.
 func (l *Leader) ReportCopies(ctx context.Context, request *wire.ReportCopiesRequest) (*wire.Empty, error) {
 	command, commandContext := &catalogpb.UpdateCopies{}, consensus.WithBackground(ctx)
+	var latePeerIDs []uint64
 	for _, report := range request.Reports {
+		if report.IsLate {
+			holder := l.getVolume(report.VolumeId).FindPeer(report.PeerId)
+			if holder == nil {
+				continue
+			}
+			// A copy that is not undelivered has a newer record, or this report has been applied without its inventory.
+			if latePeerIDs = append(latePeerIDs, report.PeerId); !holder.Undelivered.Contains(report.Generation) {
+				continue
+			}
+		}
 		update := &catalogpb.CopyUpdate{VolumeId: report.VolumeId, PeerId: report.PeerId, Placement: report.Placement}
 		generations := []byte(seqset.Of(report.Generation))
 		switch report.Kind {
@@ -141,5 +152,9 @@ func (l *Leader) ReportCopies(ctx context.Context, request *wire.ReportCopiesReq
 		}
 		command.Updates = append(command.Updates, update)
 	}
-	return &wire.Empty{}, l.updateCopies(commandContext, command)
+	if err := l.updateCopies(commandContext, command); err != nil || len(latePeerIDs) == 0 {
+		return &wire.Empty{}, err
+	}
+	// A late report can follow the inventory that would have shown the loss of its copy.
+	return &wire.Empty{}, l.maintenance.requestInventories(ctx, latePeerIDs)
 }

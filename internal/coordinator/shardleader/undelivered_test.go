@@ -1,10 +1,13 @@
 package shardleader
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -76,29 +79,88 @@ func TestInitialCopiesOfReadOnlyHoldersGoToSpareSlots(t *testing.T) {
 	}
 }
 
-// All eight holders store the file, and one loses its disk while there is no leader. The other seven copies exceed the floor.
-func TestWipedHolderGetsOnlyUnreportedInitialCopyAgain(t *testing.T) {
-	for name, test := range map[string]struct{ reportedCount, expectedCount int }{"reported": {8, 7}, "unreported": {7, 8}} {
+// wipeLastHolder stores a file on all eight holders, of which the commit records reportedCount. The last one then loses its
+// disk while there is no leader, and is still offline. The other seven copies exceed the floor.
+func (s *simulation) wipeLastHolder(reportedCount int) (*simulatedFile, *wire.CopyReport) {
+	file, err := s.storeFile(nil, smallFileSize, 8)
+	s.require(err)
+	lastPlacement := file.placements[7]
+	file.placements = file.placements[:reportedCount]
+	s.require(s.commitFile(file))
+	s.stopLeader()
+	holders := s.group.shard.GetVolume(file.volumeID).Holders
+	wipedID := holders[slices.IndexFunc(holders, func(holder catalog.Holder) bool { return holder.Placement == lastPlacement })].PeerID
+	s.setOnline(false, wipedID)
+	s.loseCopies(true, wipedID)
+	s.startLeader()
+	time.Sleep(6 * time.Second)
+	return file, &wire.CopyReport{Kind: wire.CopyReport_KIND_STORED, VolumeId: file.volumeID, Generation: file.generation, PeerId: wipedID, Placement: lastPlacement, IsLate: true}
+}
+
+func (s *simulation) sendReport(report *wire.CopyReport) {
+	_, err := s.leader.Load().ReportCopies(context.Background(), &wire.ReportCopiesRequest{Reports: []*wire.CopyReport{report}})
+	s.require(err)
+}
+
+func TestWipedHolderGetsNoReportedInitialCopyAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		reportedCount int
+		// reportDelay is the time from the holder's return to the late report, which follows the inventory if it is positive.
+		reportDelay time.Duration
+	}{"in the commit": {8, 0}, "before the return": {7, 0}, "after the inventory": {7, completionDelay / 2}} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, layout{18, 6, 8, 4}, func(s *simulation) {
-				file, err := s.storeFile(nil, smallFileSize, 8)
-				s.require(err)
-				lastPlacement := file.placements[7]
-				file.placements = file.placements[:test.reportedCount]
-				s.require(s.commitFile(file))
-				s.stopLeader()
-				holders := s.group.shard.GetVolume(file.volumeID).Holders
-				wipedID := holders[slices.IndexFunc(holders, func(holder catalog.Holder) bool { return holder.Placement == lastPlacement })].PeerID
-				s.setOnline(false, wipedID)
-				s.loseCopies(true, wipedID)
-				s.startLeader()
-				time.Sleep(6 * time.Second)
-				s.setOnline(true, wipedID)
+				file, report := s.wipeLastHolder(test.reportedCount)
+				if test.reportDelay > 0 {
+					s.setOnline(true, report.PeerId)
+					time.Sleep(test.reportDelay)
+				}
+				if test.reportedCount < 8 {
+					s.sendReport(report)
+				}
+				s.setOnline(true, report.PeerId)
 				time.Sleep(time.Minute)
-				if copies := s.listDiskCopies(file); len(copies) != test.expectedCount || slices.Contains(copies, wipedID) != (test.expectedCount == 8) {
-					t.Errorf("the file is on peers %v after peer %d was wiped; expected %d copies, and no new holder", copies, wipedID, test.expectedCount)
+				if copies := s.listDiskCopies(file); len(copies) != 7 || slices.Contains(copies, report.PeerId) {
+					t.Errorf("the file is on peers %v after peer %d was wiped; expected the other 7 holders", copies, report.PeerId)
+				}
+				volume := s.group.shard.GetVolume(file.volumeID)
+				if holder := volume.FindPeer(report.PeerId); holder != nil && volume.ListCopies(holder).Contains(file.generation) {
+					t.Errorf("the catalog lists a copy on peer %d, which was wiped", report.PeerId)
 				}
 			})
 		})
 	}
+}
+
+// A repeated report must not undo a newer one.
+func TestLateReportRestoresNoCorruptCopy(t *testing.T) {
+	runSimulation(t, layout{18, 6, 8, 4}, func(s *simulation) {
+		file := s.uploadFiles(1, smallFileSize)[0]
+		holder := s.group.shard.GetVolume(file.volumeID).Holders[0]
+		s.setOnline(false, holder.PeerID)
+		report := &wire.CopyReport{Kind: wire.CopyReport_KIND_CORRUPT, VolumeId: file.volumeID, Generation: file.generation, PeerId: holder.PeerID}
+		s.sendReport(report)
+		report.Kind, report.Placement, report.IsLate = wire.CopyReport_KIND_STORED, holder.Placement, true
+		s.sendReport(report)
+		if !s.group.shard.GetVolume(file.volumeID).FindPeer(holder.PeerID).Corrupt.Contains(file.generation) {
+			t.Errorf("the copy on peer %d is no longer marked as corrupt", holder.PeerID)
+		}
+	})
+}
+
+// The report ends with its gateway, so the leader cannot tell the lost copy from one that never arrived.
+func TestWipedHolderGetsNoUnreportedInitialCopyAgain(t *testing.T) {
+	runSimulation(t, layout{18, 6, 8, 4}, func(s *simulation) {
+		file, report := s.wipeLastHolder(7)
+		s.setOnline(true, report.PeerId)
+		time.Sleep(time.Minute)
+		var symptom error
+		switch copies := s.listDiskCopies(file); {
+		case len(copies) == 8 && slices.Contains(copies, report.PeerId):
+			symptom = fmt.Errorf("peer %d got its copy again beside 7 reachable ones", report.PeerId)
+		case len(copies) != 7:
+			s.t.Fatalf("the file is on peers %v after peer %d was wiped; expected no new holder", copies, report.PeerId)
+		}
+		testutil.ExpectFailure(s.t, "a wiped holder gets an unreported initial copy again", symptom)
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -22,7 +24,8 @@ const (
 // copyKey identifies one copy of one generation.
 type copyKey struct{ volumeID, generation, peerID uint64 }
 
-// reportQueue batches copy reports for a shard's leader. A lost report costs only time: inventories correct the catalog.
+// reportQueue batches copy reports for a shard's leader. Inventories correct the catalog after a lost report, but none shows
+// that a peer had a copy which it has lost since. So the report of a stored copy stays queued until a leader has it.
 type reportQueue struct {
 	shard   *Shard
 	changed chan struct{}
@@ -103,9 +106,27 @@ func (q *reportQueue) sendBatch(batch []*wire.CopyReport) {
 			return
 		}
 		if attempt == maxReportAttempts || !syncutil.Sleep(config.Context, reportRetryInterval) {
-			config.DroppedReports.Add(float64(len(batch)))
-			config.Logger.Debug("dropped copy reports", "report_count", len(batch), "error", err)
+			droppedCount := q.requeueStoredReports(batch)
+			config.DroppedReports.Add(float64(droppedCount))
+			config.Logger.Debug("failed to send copy reports", "report_count", len(batch), "dropped_count", droppedCount, "error", err)
 			return
 		}
 	}
+}
+
+// requeueStoredReports queues the reports of stored copies again as late ones, unless a newer report is about the same copy.
+func (q *reportQueue) requeueStoredReports(batch []*wire.CopyReport) (droppedCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, report := range batch {
+		key := copyKey{report.VolumeId, report.Generation, report.PeerId}
+		if report.Kind != wire.CopyReport_KIND_STORED || q.pending[key] != nil || len(q.pending) >= maxQueuedReports {
+			droppedCount++
+			continue
+		}
+		q.pending[key] = proto.CloneOf(report)
+		q.pending[key].IsLate = true
+		syncutil.Notify(q.changed)
+	}
+	return droppedCount
 }

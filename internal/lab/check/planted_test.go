@@ -319,6 +319,9 @@ var plantedBugs = []struct {
 	{"PartitionIsDeparture", RuleRepairStorm, configurations[4], cutOffLeaderWithOneHolder, []SourceEdit{
 		{"internal/cluster/presence/partition.go", "minPartitionPeerCount = 8", "minPartitionPeerCount = 800"},
 	}},
+	{"CopyReportsAreDropped", RuleFloor, defaultCluster, emptyHolderDiskBeforeReport, []SourceEdit{
+		{"internal/gateway/shardclient/report.go", "q.requeueStoredReports(batch)", "len(batch)"},
+	}},
 	{"CatalogIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
 		{"internal/coordinator/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},
 	}},

@@ -326,6 +326,33 @@ func emptyHolderDisk(r *scriptedRun) {
 	r.runDuring(faultEmptyDisk, r.listHolders(r.storeSettledFile())[:1], func() {})
 }
 
+// emptyHolderDiskBeforeReport kills the coordinators while a gateway has yet to report copies. Two holders lose their disks before
+// the next inventory, which leaves each file the floor.
+func emptyHolderDiskBeforeReport(r *scriptedRun) {
+	holders := r.listHolders(r.storeSettledFile())
+	for range 4 {
+		files := make([]*file, scriptedFileCount)
+		for index := range files {
+			files[index] = r.workload.createFile()
+		}
+		r.sendRequests(MethodPut, 0, files...)
+	}
+	var wipe sync.WaitGroup
+	isWiped, hasRecovered := make(chan struct{}), make(chan struct{})
+	r.runDuring(faultKill, r.coordinators, func() {
+		r.waitForRecovery()
+		wipe.Go(func() {
+			defer close(isWiped)
+			r.runDuring(faultEmptyDisk, holders[:r.Target-r.Floor], func() { isWiped <- struct{}{}; <-hasRecovered })
+		})
+		<-isWiped
+	})
+	syncutil.Sleep(r.ctx, 2*r.getRecoveryDelay()+repairLatency)
+	close(hasRecovered)
+	wipe.Wait()
+	r.waitForRecovery()
+}
+
 func restoreGatewayDisk(r *scriptedRun) {
 	r.checkError(r.restoreGatewayDisk(r.ctx, r.random, r.gateways[0], slices.Concat(r.coordinators, r.gateways[1:])))
 }

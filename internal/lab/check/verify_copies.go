@@ -13,8 +13,6 @@ const (
 	repairLatency = 5 * time.Second
 	// An upload that took slowUploadTime may have replaced a silent holder.
 	slowUploadTime = 500 * time.Millisecond
-	// copyReportTime is how long after its upload's answer, or its own arrival, a copy may still be unknown to the catalog.
-	copyReportTime = 500 * time.Millisecond
 )
 
 // spread counts the distinct labels of a set of peers.
@@ -234,10 +232,6 @@ func (v *verifier) checkFloor(f *fileHistory) {
 			v.report.Paths["copies that reappeared on rotten disks"]++
 			continue
 		}
-		if v.mayRepeatUnreportedCopy(f, s, put) {
-			v.report.Paths["initial copies delivered again after a lost report"]++
-			continue
-		}
 		if copyCount++; copyCount <= v.settings.Target {
 			v.report.Checks[RuleFloor]++
 			continue
@@ -285,36 +279,16 @@ func (v *verifier) mayHaveReplacedHolder(f *fileHistory, put interval) bool {
 	return put.end-put.start > slowUploadTime || v.wasImpaired(isInvolved, put.start, put.end)
 }
 
-// findPreviousSpan returns the last copy that the peer of s had before s, or nil.
-func (f *fileHistory) findPreviousSpan(s *span) *span {
-	for _, previous := range slices.Backward(f.spans) {
-		if previous.peer == s.peer && previous.notAfter <= s.from {
-			return previous
-		}
-	}
-	return nil
-}
-
-// mayRepeatUnreportedCopy reports whether s can be the delivery of an initial copy that the catalog never saw arrive: a server
-// failed before the report of the peer's previous copy was due, and a disk fault destroyed that copy before the server's recovery.
-func (v *verifier) mayRepeatUnreportedCopy(f *fileHistory, s *span, put interval) bool {
-	previous := f.findPreviousSpan(s)
-	if previous == nil || !v.mayBeInitial(previous, put) || !v.wasDestroyed(previous, altersDisk) {
-		return false
-	}
-	reportDeadline := max(put.end, previous.from) + copyReportTime
-	return v.hasMatchingFault(anyOutage, previous.until-v.recoveryTime, reportDeadline, func(fault *Fault) bool {
-		// A server that was down before the upload began has lost no report of it.
-		return fault.affectsAny(v.isServer) && max(fault.Start, fault.Injected) >= put.start-copyReportTime
-	})
-}
-
 // mayBeReindexed reports whether a copy can be one that bit rot hid, until its peer rewrote the index from memory.
 // A disk that was emptied meanwhile has nothing to index.
 func (v *verifier) mayBeReindexed(f *fileHistory, s *span) bool {
-	previous := f.findPreviousSpan(s)
-	isEmptied := func(fault *Fault) bool { return fault.Kind == faultEmptyDisk && fault.affects(s.peer) }
-	return previous != nil && v.hadBitRot(s.peer, previous.until, previous.notAfter) && !v.hasMatchingFault(altersDisk, previous.notAfter, s.notBefore, isEmptied)
+	for _, previous := range slices.Backward(f.spans) {
+		if previous.peer == s.peer && previous.notAfter <= s.from {
+			isEmptied := func(fault *Fault) bool { return fault.Kind == faultEmptyDisk && fault.affects(s.peer) }
+			return v.hadBitRot(s.peer, previous.until, previous.notAfter) && !v.hasMatchingFault(altersDisk, previous.notAfter, s.notBefore, isEmptied)
+		}
+	}
+	return false
 }
 
 func (v *verifier) hadBitRot(peer string, start, end Time) bool {

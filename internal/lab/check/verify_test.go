@@ -156,17 +156,13 @@ func TestRules(t *testing.T) {
 		s.addFault(faultBitRot, 39, 41, "p3")
 		s.gaps["p3"] = [2]float64{40, 60}
 	}
-	// The catalog is down from outageStart to 14 s. p3 loses the fourth initial copy with its disk at wipeTime, and recipient
-	// gets a copy 9 s later.
-	replaceWipedCopy := func(s *script, outageStart, wipeTime float64, recipient string) {
+	// The catalog fails just after the upload. p3 loses the fourth initial copy with its disk, and gets it again.
+	replaceWipedCopy := func(s *script) {
 		s.Settings.Target = 4
-		s.addFault(faultKill, outageStart, 14, "c0", "c1", "c2")
-		s.addFault(faultEmptyDisk, wipeTime, wipeTime+6, "p3")
-		s.setCopies(10, wipeTime+0.1, "p3")
-		if s.setCopies(wipeTime+9, 999, recipient); recipient == "p3" {
-			s.setCopies(10, 999, "p3")
-			s.gaps["p3"] = [2]float64{wipeTime + 0.1, wipeTime + 9}
-		}
+		s.addFault(faultKill, 10.135, 14, "c0", "c1", "c2")
+		s.addFault(faultEmptyDisk, 13.5, 19.5, "p3")
+		s.setCopies(10, 999, "p3")
+		s.gaps["p3"] = [2]float64{13.6, 22.5}
 	}
 	restoreFifthCopy := func(s *script, removalTime float64) {
 		s.addFault(faultKill, 20, 25, "p0")
@@ -531,37 +527,30 @@ func TestRules(t *testing.T) {
 			s.addOperation(MethodDelete, 1, 404)
 			s.setCopies(10, 50, "p3")
 		}},
-		"CopyJustAfterDrop":              {"", func(s *script) { copyNearDrop(s, 89.9) }},
-		"CopyJustBeforeDrop":             {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},
-		"CopyDisappears":                 {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
-		"ExpiredCopyIsDropped":           {"", func(s *script) { replaceExpiredHolder(s, 62) }},
-		"ExpiredCopyStays":               {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
-		"DropBreaksSpread":               {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
-		"DepartedCopiesCount":            {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
-		"CopyAtFloor":                    {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
-		"CopyAfterOutage":                {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
-		"CopyBesideQuorum":               {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
-		"CopyBesideMinority":             {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
-		"CopyWithoutGateway":             {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
-		"CopyOfSlowUpload":               {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
-		"CopyAfterSlowUpload":            {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
-		"RottenCopyReturns":              {"", regainRottenCopy},
-		"CopyToEmptiedDisk":              {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
-		"UnreportedCopyIsDeliveredAgain": {"", func(s *script) { replaceWipedCopy(s, 10.135, 13.5, "p3") }},
-		"UnreportedCopyGoesToOtherPeer":  {RuleRepairStorm, func(s *script) { replaceWipedCopy(s, 10.135, 13.5, "p4") }},
-		"ReportedCopyIsDeliveredAgain":   {RuleRepairStorm, func(s *script) { replaceWipedCopy(s, 11.5, 13.5, "p3") }},
-		"CopyIsWipedAfterEarlyOutage": {RuleRepairStorm, func(s *script) {
-			replaceWipedCopy(s, 2, 13.5, "p3")
-			s.Faults[0].Nodes = []string{"c0"}
-		}},
-		"CopyIsWipedAfterRecovery": {RuleFloor, func(s *script) { replaceWipedCopy(s, 10.135, 25, "p3") }},
-		"KeyIsListed":              {"", func(s *script) { listKey(s, "value") }},
-		"KeyIsNotListed":           {RuleNameOrder, func(s *script) { listKey(s, "") }},
-		"ChangeIsNotFound":         {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
-		"PhantomCopy":              {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
-		"DeletedCopyStays":         {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
-		"CatalogStaysDown":         {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
-		"Crash":                    {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
+		"CopyJustAfterDrop":    {"", func(s *script) { copyNearDrop(s, 89.9) }},
+		"CopyJustBeforeDrop":   {RuleFloor, func(s *script) { copyNearDrop(s, 90.4) }},
+		"CopyDisappears":       {RuleNoDeletion, func(s *script) { s.setCopies(10, 30, "p0") }},
+		"ExpiredCopyIsDropped": {"", func(s *script) { replaceExpiredHolder(s, 62) }},
+		"ExpiredCopyStays":     {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { replaceExpiredHolder(s, 999) }},
+		"DropBreaksSpread":     {RuleNoDeletion, func(s *script) { s.addFault(faultKill, 20, 60, "p0"); s.setCopies(10, 62, "p0") }},
+		"DepartedCopiesCount":  {RuleCopyLimit + "," + RuleRejoinLimit, func(s *script) { s.addFault(faultKill, 20, 30, "p0", "p1"); s.setCopies(22, 999, "p3", "p4") }},
+		"CopyAtFloor":          {RuleFloor, func(s *script) { s.setCopies(30, 999, "p3") }},
+		"CopyAfterOutage":      {RuleRepairStorm, func(s *script) { s.setCopies(30, 999, "p3"); s.addFault(faultKill, 25, 29, "g0", "g1") }},
+		"CopyBesideQuorum":     {"", func(s *script) { copyDuringPartition(s, "g0", "c0", "c1") }},
+		"CopyBesideMinority":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "g0", "c0") }},
+		"CopyWithoutGateway":   {RuleRepairStorm, func(s *script) { copyDuringPartition(s, "c0", "c1") }},
+		"CopyOfSlowUpload":     {"", func(s *script) { copyAfterSlowUpload(s, 12) }},
+		"CopyAfterSlowUpload":  {RuleFloor, func(s *script) { copyAfterSlowUpload(s, 18) }},
+		"RottenCopyReturns":    {"", regainRottenCopy},
+		"CopyToEmptiedDisk":    {RuleFloor, func(s *script) { regainRottenCopy(s); s.addFault(faultEmptyDisk, 45, 46, "p3") }},
+		"WipedCopyIsReplaced":  {RuleRepairStorm, replaceWipedCopy},
+		"KeyIsListed":          {"", func(s *script) { listKey(s, "value") }},
+		"KeyIsNotListed":       {RuleNameOrder, func(s *script) { listKey(s, "") }},
+		"ChangeIsNotFound":     {RuleNameOrder, func(s *script) { listKey(s, "value"); s.NameOperations[0].Status = 404 }},
+		"PhantomCopy":          {RulePhantomCopy, func(s *script) { audit(s, 200, "p0", "p5") }},
+		"DeletedCopyStays":     {RuleConvergence, func(s *script) { s.addOperation(MethodDelete, 20, 204); audit(s, 404) }},
+		"CatalogStaysDown":     {RuleConvergence, func(s *script) { deleteFile(s, 204); audit(s, 503) }},
+		"Crash":                {RuleCrash, func(s *script) { s.addFault(faultCrash, 20, 21, "g0") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()

@@ -1049,7 +1049,9 @@ type CopyReport struct {
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	PeerId     uint64                 `protobuf:"fixed64,4,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
 	// Required for KIND_STORED.
-	Placement     uint32 `protobuf:"varint,5,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement uint32 `protobuf:"varint,5,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Set on a KIND_STORED report that has outlasted an outage, in which the peer may have lost the copy.
+	IsLate        bool `protobuf:"varint,6,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1119,13 @@ func (x *CopyReport) GetPlacement() uint32 {
 		return x.Placement
 	}
 	return 0
+}
+
+func (x *CopyReport) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
 }
 
 // DeleteFileRequest removes a reference, and the file with its last one. It returns once every gateway has dropped
@@ -1867,7 +1876,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"generation\"`\n" +
 	"\x13ReportCopiesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\areports\x18\x02 \x03(\v2\x19.holdfast.wire.CopyReportR\areports\"\x87\x02\n" +
+	"\areports\x18\x02 \x03(\v2\x19.holdfast.wire.CopyReportR\areports\"\xa0\x02\n" +
 	"\n" +
 	"CopyReport\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.CopyReport.KindR\x04kind\x12\x1b\n" +
@@ -1876,7 +1885,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
 	"\apeer_id\x18\x04 \x01(\x06R\x06peerId\x12\x1c\n" +
-	"\tplacement\x18\x05 \x01(\rR\tplacement\"Q\n" +
+	"\tplacement\x18\x05 \x01(\rR\tplacement\x12\x17\n" +
+	"\ais_late\x18\x06 \x01(\bR\x06isLate\"Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_STORED\x10\x01\x12\x10\n" +
