@@ -119,13 +119,14 @@ func TestWipedHolderGetsNoReportedInitialCopyAgain(t *testing.T) {
 					s.sendReport(report)
 				}
 				s.setOnline(true, report.PeerId)
-				time.Sleep(time.Minute)
-				if copies := s.listDiskCopies(file); len(copies) != 7 || slices.Contains(copies, report.PeerId) {
-					t.Errorf("the file is on peers %v after peer %d was wiped; expected the other 7 holders", copies, report.PeerId)
-				}
+				time.Sleep(time.Second / 2)
 				volume := s.group.shard.GetVolume(file.volumeID)
 				if holder := volume.FindPeer(report.PeerId); holder != nil && volume.ListCopies(holder).Contains(file.generation) {
 					t.Errorf("the catalog lists a copy on peer %d, which was wiped", report.PeerId)
+				}
+				time.Sleep(time.Minute)
+				if copies := s.listDiskCopies(file); len(copies) != 7 || slices.Contains(copies, report.PeerId) {
+					t.Errorf("the file is on peers %v after peer %d was wiped; expected the other 7 holders", copies, report.PeerId)
 				}
 			})
 		})
