@@ -27,9 +27,17 @@ func (c *Client) ComputeUploadHash(ctx context.Context, content io.ReaderAt, siz
 		if err != nil {
 			return "", err
 		}
-		if size > limits.MaxFileBytes {
-			return "", fmt.Errorf("%w: it has %d bytes; the gateway's --max-file-bytes is %d", ErrTooLarge, size, limits.MaxFileBytes)
+		if err := limits.CheckFileSize(size); err != nil {
+			return "", err
 		}
 	}
 	return ComputeHash(ctx, content, size)
+}
+
+// CheckFileSize fails with ErrTooLarge if the gateway would refuse an upload of size bytes.
+func (l Limits) CheckFileSize(size int64) error {
+	if size > l.MaxFileBytes {
+		return fmt.Errorf("%w: it has %d bytes; the gateway's --max-file-bytes is %d", ErrTooLarge, size, l.MaxFileBytes)
+	}
+	return nil
 }

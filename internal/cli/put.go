@@ -74,7 +74,7 @@ func putPath(ctx context.Context, run *batchRun) error {
 		if isPrefix(destination) {
 			destination.Key += filepath.Base(path)
 		}
-		input = file
+		input = transfer.PathFile{File: file}
 	} else if destination.Bucket != "" && isPrefix(destination) {
 		return cliutil.UsageErrorf("the destination is %v; standard input needs a whole key", destination)
 	}
@@ -168,7 +168,9 @@ func putUnnamedFile(ctx context.Context, run *batchRun, file *client.LocalFile) 
 	size := file.Info.Size()
 	if _, err := run.batch.RunOne(ctx, transfer.Task{Size: size, Run: func(ctx context.Context, onProgress func(int64)) (_ bool, err error) {
 		if run.options.IsDryRun {
-			result.SHA256, err = run.archive.ComputeUploadHash(ctx, file, size)
+			if result.SHA256, err = run.archive.ComputeUploadHash(ctx, file, size); err == nil {
+				err = run.batch.CheckUnnamedUpload(ctx, client.File{SHA256: result.SHA256, Size: size})
+			}
 		} else {
 			result, err = run.archive.PutWithProgress(ctx, file, size, onProgress)
 		}

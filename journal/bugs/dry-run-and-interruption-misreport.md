@@ -12,4 +12,5 @@
 
 **Cost.** A dry run costs one more request for each file that it would write.
 
-**What remains.** A dry run checks neither the size limit, nor the takedown of a file without a name (`TestDryRunFailsForUnnamedFileThatWasTakenDown`, an expected failure). No fix was tried for those.
+**Later finds.** A model's reading of the limits showed that a dry run missed the takedown of a file without a name, and a size limit below 256 MiB. It now asks for the limits once, and for each unnamed file's admission.
+The tests are `TestDryRunFailsForUnnamedFileThatWasTakenDown` and `TestDryRunFailsForFileAboveSizeLimit`. The keys of `undelete -r` are still checked one by one.

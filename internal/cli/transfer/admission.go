@@ -25,3 +25,27 @@ func (b *Batch) CheckAdmission(ctx context.Context, name client.Name, file clien
 	b.plannedGrowthBytes += admission.GrowthBytes
 	return nil
 }
+
+// CheckUnnamedUpload is the part of a dry run that finds the size limit and a takedown for a file without a name.
+func (b *Batch) CheckUnnamedUpload(ctx context.Context, file client.File) error {
+	if err := b.checkUploadSize(ctx, file.Size); err != nil {
+		return err
+	}
+	// A takedown applies to every name, and the bucket need not exist. Its quota does not apply.
+	_, err := b.archive.CheckAdmission(ctx, client.Name{Bucket: "unnamed", Key: file.SHA256}, file)
+	if errors.Is(err, client.ErrDenied) {
+		return nil
+	}
+	return err
+}
+
+func (b *Batch) checkUploadSize(ctx context.Context, size int64) error {
+	if b.limits.Load() == nil {
+		limits, err := b.archive.GetLimits(ctx)
+		if err != nil {
+			return err
+		}
+		b.limits.Store(&limits)
+	}
+	return b.limits.Load().CheckFileSize(size)
+}

@@ -18,6 +18,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -99,6 +100,9 @@ type Task struct {
 
 // Batch runs the tasks of one command.
 type Batch struct {
+	// limits are those of a gateway, once a dry run has asked for them.
+	limits atomic.Pointer[client.Limits]
+
 	// OnPlanned, if not nil, receives the paths that a dry run counts in Summary.DoneCount, in order and one call at a time.
 	OnPlanned func(path string)
 	// isUpload is set by PlanUpload. Unlike a download, an upload is not unavailable for the absence of one file's holders.

@@ -181,7 +181,7 @@ func (b *Batch) makeFileTask(localPath string, size int64, name client.Name, sto
 			return false, err
 		}
 		defer file.Close()
-		local, err := client.NewLocalFile(file)
+		local, err := client.NewLocalFile(PathFile{file})
 		if err != nil {
 			return false, err
 		}
@@ -281,6 +281,9 @@ func (b *Batch) putObject(ctx context.Context, name client.Name, content io.Read
 	if b.options.IsDryRun {
 		object := client.Object{Name: name, File: client.File{SHA256: options.SHA256, Size: size}, ContentType: options.ContentType, ModTime: options.ModTime}
 		if err := names.Name(name).Validate(); err != nil {
+			return object, err
+		}
+		if err := b.checkUploadSize(ctx, size); err != nil {
 			return object, err
 		}
 		return object, b.CheckAdmission(ctx, name, object.File)

@@ -3,10 +3,13 @@ package transfer
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -75,5 +78,38 @@ func TestSummaryCountsMoreProblemsThanItLists(t *testing.T) {
 	counts := []int{summary.FailedCount - 1, summary.IgnoredCount - 1, len(summary.Failed), len(summary.Ignored)}
 	if err == nil || slices.Min(counts) != maxListedProblems || slices.Max(counts) != maxListedProblems {
 		t.Errorf("the counts are %v, with the error %v; expected %d", counts, err, maxListedProblems)
+	}
+}
+
+func TestDryRunFailsForFileAboveSizeLimit(t *testing.T) {
+	batch := newTestBatch(t, Options{IsDryRun: true}, func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(client.Limits{MaxFileBytes: 5})
+	})
+	for content, expected := range map[string]error{"photo": nil, "photos": client.ErrTooLarge} {
+		size := int64(len(content))
+		_, _, namedErr := batch.uploadContent(t.Context(), client.Name{Bucket: "family", Key: "a"}, client.Object{}, strings.NewReader(content), size, client.PutOptions{})
+		if unnamedErr := batch.CheckUnnamedUpload(t.Context(), client.File{SHA256: "00", Size: size}); !errors.Is(namedErr, expected) || !errors.Is(unnamedErr, expected) {
+			t.Errorf("the errors for %d bytes are %v with a name and %v without one; expected %v", size, namedErr, unnamedErr, expected)
+		}
+	}
+}
+
+func TestUploadFailsForFileThatIsSavedByRename(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows refuses a rename onto an open file")
+	}
+	const content = "photo"
+	path := filepath.Join(t.TempDir(), "a")
+	require(t, errors.Join(os.WriteFile(path, []byte(content), 0o600), os.WriteFile(path+".new", []byte("edited photo"), 0o600)))
+	batch := newTestBatch(t, Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		_, readErr := io.Copy(io.Discard, request.Body)
+		if err := errors.Join(readErr, os.Rename(path+".new", path)); err != nil {
+			t.Error(err)
+		}
+		_ = json.NewEncoder(writer).Encode(describeContent("a", content))
+	})
+	_, err := batch.makeFileTask(path, int64(len(content)), client.Name{Bucket: "family", Key: "a"}, client.Object{}).Run(t.Context(), func(int64) {})
+	if err == nil || !strings.Contains(err.Error(), "was modified") {
+		t.Errorf("the error is %v; expected one for the modification", err)
 	}
 }

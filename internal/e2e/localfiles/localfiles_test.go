@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
@@ -167,13 +166,9 @@ func TestDryRunFailsForUnnamedFileThatWasTakenDown(t *testing.T) {
 	path := filepath.Join(c.directory, "file")
 	c.RequireCommand(cliutil.ExitSuccess, "takedown", c.Upload([]byte(content)).Hash, "--reason", "test")
 	c.RequireCommand(cliutil.ExitDenied, "put", path)
-	var symptom error
-	if result := c.RunCommand("put", "--dry-run", path); result.ExitCode == cliutil.ExitSuccess {
-		symptom = errors.New("the dry run exits with 0")
-	} else if result.ExitCode != cliutil.ExitDenied {
-		t.Fatalf("the dry run has the exit code %v; expected %v: %s", result.ExitCode, cliutil.ExitDenied, result.Log)
-	}
-	testutil.ExpectFailure(t, "a dry run promises an upload that is refused", symptom)
+	c.RequireCommand(cliutil.ExitDenied, "put", "--dry-run", path)
+	c.writeFile("file", "other content")
+	c.RequireCommand(cliutil.ExitSuccess, "put", "--dry-run", path)
 }
 
 // waitForExit ends the test unless a started command ends by itself.
