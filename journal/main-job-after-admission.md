@@ -90,8 +90,24 @@ On seeds 701 and 706, gateway 3 failed one health check as `unavailable` without
 
 Each median of `64a4497e` lies within the range of `b7445b89`, so the fixes between them show no cost. The two ran different seeds, so a cost of a few percent could go unseen.
 
-With [seeds 301 to 303](admission-by-queue.md), 24 further seeds have now missed no read, of the 30 that were set for closing the issue. A failure in one run of five would spare 24 runs with a probability of 0.5%, and one in twenty with 29%.
-The cause is still unknown, and these runs also had their disks in memory.
+### The last six seeds
+
+`64a4497e` and the later `9dc40cd5` ran the command alternately, with the lab's default directory instead of `/dev/shm`. They missed one of 97,952 reads, refused no upload, and had no violation.
+
+| Seed | Commit | Reads | Misses | Unfinished | MB in time for each gateway CPU second |
+| --- | --- | --- | --- | --- | --- |
+| 715 | `64a4497e` | 17,047 | 0 | 5 | 202 |
+| 716 | `9dc40cd5` | 15,788 | 0 | 3 | 188 |
+| 717 | `64a4497e` | 15,603 | 1 | 5 | 195 |
+| 718 | `9dc40cd5` | 17,356 | 0 | 4 | 193 |
+| 719 | `64a4497e` | 15,831 | 0 | 5 | 188 |
+| 720 | `9dc40cd5` | 16,327 | 0 | 7 | 194 |
+
+The miss was a late photo at the time of a fault. On seeds 716 and 720, one unfinished read had received no byte for 60 s. Their causes were not traced; a [download can wait behind last copies](bugs/last-copy-repairs-starve-reads.md).
+On seeds 718 and 720, gateway 3 again failed one and two health checks outside its faults. It is the one that the lab kills, and the lab excuses it for 5 s after the planned restart, so its start probably took longer.
+
+With [seeds 301 to 303](admission-by-queue.md), that makes the 30 seeds that were set for closing the issue, with one miss in all. A failure in one run of five would spare 30 runs with a probability of 0.1%, and one in twenty with 21%.
+The cause of the 213 misses stays unknown.
 
 ## One gateway beyond its CPU capacity
 
