@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -283,7 +284,18 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	if err := callEachAddress(directory.CoordinatorAddresses, func(address string) error { return a.commitEpoch(ctx, address, directory.Epoch) }); err != nil {
 		return err
 	}
-	return a.waitUntil(ctx, a.WaitTimeout, func() error { return checkPlacement(directory, a.GetCoordinatorStatuses(ctx, directory)) })
+	err = a.waitUntil(ctx, a.WaitTimeout, func() error { return checkPlacement(directory, a.GetCoordinatorStatuses(ctx, directory)) })
+	if err == nil {
+		waitForLaterBallot(ctx, time.UnixMilli(request.TimeMs))
+	}
+	return err
+}
+
+// waitForLaterBallot returns once a restore that finds no server would take a higher ballot from the clock than the groups of
+// restoreTime have. Those have used the ballots of two seconds: one for the loss, and one for their first start.
+func waitForLaterBallot(ctx context.Context, restoreTime time.Time) {
+	const usedTime = 2 * time.Second
+	syncutil.Sleep(ctx, min(time.Until(restoreTime.Truncate(time.Second).Add(usedTime)), usedTime))
 }
 
 // callEachAddress calls concurrently, and returns the first error once all calls have ended.
