@@ -25,11 +25,35 @@ The shard's leader restarts once. A position grows by at most 28 bytes, and the 
 
 **Tests.** `TestAbandonedBackupKeepsLaterUpload`, `TestLatePositionReopensDeletesOfAbandonedBackup`, `TestRepeatedRestoreOfOneBackupKeepsItsDeletes` and `catalog/lineage_test.go`.
 
+## Without a witness online
+
+The rule needs a position of the other history, which its leader stored on eight online peers. If none of those was online, removals began after 6 seconds, and a later witness saved only the copies that remained.
+
+**Fix.** While the recovery awaits a known peer, the leader postpones each removal that a reopening would cancel: orders on record, dead copies in an inventory, the drop of a holder with such a copy, and
+the removals of `recover` under an earlier delete's bound. The gateways' tombstones do not depend on the removal, so the content is not served. A takedown or a delete since the loss ends the delay.
+So does an upload of the content, which would otherwise be refused for weeks, because the old copies have slots.
+
+Ending the delay at the first `recover` was rejected: the manual asks for that run at once, so hardly more peers would have connected.
+
+**Cost.** After every accepted loss, such bytes stay until all known peers are inventoried or `recover --finish`, and unrecorded ones up to a minute longer. A holder with one gets its other removals in that volume up to 2 seconds later.
+Gateways have no tombstone of a purged generation, so during an outage of the catalog in that time they could serve one from a peer's old disk.
+
+**Tests.** `TestAbandonedBackupKeepsCopyWithoutLaterPosition` fails without the fix. `TestPostponedRemovalsEndWithRequestOrRecovery` covers the ends of the delay.
+
+## A chain of restores
+
+A position named only its history's last loss. A model tester restored a backup, a later backup of that history, and the first again. The peers' history then counted as one that may lack the first backup's deletes,
+so `recover` recorded 10 of 10 deleted files.
+
+**Fix.** An origin also has the states of its earlier losses, as many as fit the 127 bytes that released peers store: two or three. Any of them can show that the history includes the backup.
+The tester's script now serves 0 of 10.
+
+**Tests.** `TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported` and `TestRestoreAfterTwoDescendantsKeepsItsDeletes` fail without the fix.
+
 ## What remains
 
-The rule needs a position of the other history, which its leader stored on eight online peers. A leader waits for most of 32 peers, or for 6 seconds after the first answer.
-If none of those has such a position, removals begin, and a later witness saves only the copies that remain (`TestAbandonedBackupKeepsCopyWithoutLaterPosition`, an expected failure).
-Positions of earlier releases have no origin. Without a witness, the case cannot be told from an ordinary restore, so only a longer delay of every restore's removals would narrow it.
+**A recovery that ends without a witness** (`TestFinishedRecoveryKeepsCopyWithoutLaterPosition`, an expected failure). The backup and every online peer are then exactly as after an ordinary restore, so no rule can tell the two apart.
+The only other choice is never to remove these copies, because some volunteers never return. The same holds if all witnesses joined after the backup, which does not await them, and for an upload of the content that ends the delay and then fails.
 
-A position names only its history's last loss. A model tester restored a backup, a later backup of that history, and the first again. The peers' history then counted as one that may lack the first backup's deletes,
-so `recover` recorded 10 of 10 deleted files (`TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported` and `TestRestoreAfterTwoDescendantsKeepsItsDeletes`, both expected failures). Nothing is lost, so the rule stays. No fix was built: it needs the whole chain of origins in each position.
+**A longer chain** (`TestOriginThatDescendsFromBackupThroughManyRestoresIsNotReported`, an expected failure). Each loss adds a state that any backup may be compared with, so no record of a fixed size has them all.
+An earlier release recorded no state for its loss. In both cases the history may lack the deletes, and the rule keeps the content.

@@ -21,3 +21,7 @@ have such a tombstone, and no online peer has a copy. A generation from before a
 
 **What remains.** The name answers 503 until that run of `recover`. It has no evidence, and stays as a dangling name, if the move's copy was answered as a repetition, or after a second accepted loss, which includes the rerun of a partly committed one.
 `TestLostMoveOfPurgedContentRestoresNoNameBeforeRecover` and `TestRecoverRemovesFormerNameOfPurgedContentAfterSecondLoss` are expected failures. No test has the repetition.
+
+No rule can decide either case. If no chosen history has the purge, the restore's input is the same with and without it, and it must keep the name; only the peers differ, and they may be offline.
+After a second loss, the generation is one from before the first, which `recover` or an upload may have replaced in the second lost time. That leaves the same tombstones as a purge, and the
+replacement can be on peers that are offline or unknown to the catalog. Removing the name would then lose an object.

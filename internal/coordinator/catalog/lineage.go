@@ -10,16 +10,31 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
+
+// maxEarlierStates bounds wire.LossOrigin.EarlierStates. No more fit a peer's record of a position.
+const maxEarlierStates = 3
+
+// listRestoredStates returns the known states from which the history of origin descends, the latest first. origin may be nil.
+func listRestoredStates(origin *wire.LossOrigin) []*wire.RestoredState {
+	if origin.GetPreviousChangeCount() == 0 {
+		return nil
+	}
+	return slices.Concat([]*wire.RestoredState{{OriginTimeMs: origin.PreviousTimeMs, ChangeCount: origin.PreviousChangeCount}}, origin.EarlierStates)
+}
 
 // recordLossWithLineage is recordLoss for a shard whose replicas all implement catalog version 5.
 func (t *shardTransaction) recordLossWithLineage(now time.Time) {
 	// A restore by release 1 has only RestoreTimeMs until convertFirstReleaseRestore.
 	previousTimeMs := cmp.Or(GetLossOrigin(t.meta).GetTimeMs(), t.meta.RestoreTimeMs)
 	origin := &wire.LossOrigin{PreviousTimeMs: previousTimeMs, PreviousChangeCount: t.meta.History.GetChangeCount()}
+	earlierStates := listRestoredStates(GetLossOrigin(t.meta))
+	origin.EarlierStates = earlierStates[:min(len(earlierStates), maxEarlierStates)]
 	t.recordLoss(now)
 	origin.TimeMs = t.meta.History.RollbackTimeMs
 	t.meta.Lineage = &catalogpb.Lineage{
@@ -52,7 +67,9 @@ func MayLackDeletes(other *wire.LossOrigin, meta *catalogpb.ShardMeta) bool {
 	}
 	own := meta.Lineage.Origin
 	isKnown := other.TimeMs == own.TimeMs || slices.Contains(meta.Lineage.KnownTimesMs, other.TimeMs)
-	includesState := other.PreviousTimeMs == own.PreviousTimeMs && own.PreviousChangeCount != 0 && other.PreviousChangeCount >= own.PreviousChangeCount
+	includesState := own.PreviousChangeCount != 0 && slices.ContainsFunc(listRestoredStates(other), func(state *wire.RestoredState) bool {
+		return state.OriginTimeMs == own.PreviousTimeMs && state.ChangeCount >= own.PreviousChangeCount
+	})
 	return !isKnown && !includesState
 }
 
@@ -78,10 +95,41 @@ func (t *shardTransaction) reopenDeadGenerations(other *wire.LossOrigin, now tim
 	volumeIDs, err := ListVolumeIDs(t.batch, 0, math.MaxInt)
 	t.fail(err)
 	for _, volumeID := range volumeIDs {
-		volume := t.getVolume(volumeID)
-		reopened := volume.ListDead().Intersect(seqset.Range(0, lineage.GenerationBase+1)).Subtract(volume.Inherited)
+		reopened := t.getVolume(volumeID).listDeadAtLoss(lineage)
 		if !reopened.IsEmpty() && isRecoverable(t.meta, volumeID) {
 			t.editVolume(volumeID).reopenGenerations(reopened)
 		}
 	}
+}
+
+func (v *Volume) listDeadAtLoss(lineage *catalogpb.Lineage) seqset.Set {
+	return v.ListDead().Intersect(seqset.Range(0, lineage.GenerationBase+1)).Subtract(v.Inherited)
+}
+
+// ListReopenableGenerations returns the dead generations of a volume that the position of a peer could still reopen, while the
+// recovery of the last loss has not ended. The volume may be purged.
+func (s *Shard) ListReopenableGenerations(volumeID uint64) seqset.Set {
+	meta := s.GetMeta()
+	if !meta.History.GetMayLackFiles() || !hasCurrentLineage(meta) || !isRecoverable(meta, volumeID) {
+		return ""
+	}
+	if volume := s.GetVolume(volumeID); volume != nil {
+		return volume.listDeadAtLoss(meta.Lineage)
+	}
+	if s.IsVolumePurged(volumeID) {
+		return seqset.Range(0, meta.Lineage.GenerationBase+1)
+	}
+	return ""
+}
+
+// MayBeRecovered reports whether holdfast recover would record a copy of a file whose dead generation is reopened.
+func (s *Shard) MayBeRecovered(reader pebble.Reader, fileID []byte) (bool, error) {
+	if isDeleted, err := IsDeletedSinceRollback(reader, s.GetMeta(), fileID); isDeleted || err != nil {
+		return false, err
+	}
+	if record, err := ReadTakedown(reader, fileID); record.GetTakedown().IsBlocking() || err != nil {
+		return false, err
+	}
+	file, err := ReadFile(reader, fileID)
+	return err == nil && !HasGeneration(file), err
 }

@@ -43,22 +43,42 @@ func TestOnlyOriginsThatMayLackDeletesAreReported(t *testing.T) {
 	}
 }
 
-func TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported(t *testing.T) {
+// isDescendantReported restores one state in two histories, and restores the first of them restoreCount times in all.
+func isDescendantReported(t *testing.T, restoreCount int, hasLaterDelete bool) bool {
 	descendant, restored := openHistoryShard(t), openHistoryShard(t)
 	defer descendant.close()
 	defer restored.close()
 	for _, s := range []*historyShard{descendant, restored} {
 		s.uploadAndDelete(1, 0)
 	}
-	descendant.restoreAndBeginTerm()
-	descendant.restoreAndBeginTerm()
+	if hasLaterDelete {
+		restored.uploadAndDelete(2, 0)
+	}
+	for range restoreCount {
+		descendant.restoreAndBeginTerm()
+	}
 	restored.now = descendant.now.Add(time.Hour)
 	restored.restoreAndBeginTerm()
+	return MayLackDeletes(GetLossOrigin(descendant.GetMeta()), restored.GetMeta())
+}
+
+func TestOriginThatDescendsFromBackupThroughTwoRestoresIsNotReported(t *testing.T) {
+	for restoreCount := 1; restoreCount <= 1+maxEarlierStates; restoreCount++ {
+		if isDescendantReported(t, restoreCount, false) {
+			t.Errorf("MayLackDeletes is true for a history that has every delete of the backup, after %d restores", restoreCount)
+		}
+		if !isDescendantReported(t, restoreCount, true) {
+			t.Errorf("MayLackDeletes is false for a history that lacks a delete of the backup, after %d restores", restoreCount)
+		}
+	}
+}
+
+func TestOriginThatDescendsFromBackupThroughManyRestoresIsNotReported(t *testing.T) {
 	var symptom error
-	if MayLackDeletes(GetLossOrigin(descendant.GetMeta()), restored.GetMeta()) {
+	if isDescendantReported(t, 2+maxEarlierStates, false) {
 		symptom = errors.New("MayLackDeletes is true for a history that has every delete of the backup")
 	}
-	testutil.ExpectFailure(t, "a restore undoes its backup's deletes after two restores that descend from it", symptom)
+	testutil.ExpectFailure(t, "a restore undoes its backup's deletes after more restores that descend from it than a position has", symptom)
 }
 
 func TestReopeningUndoesOnlyDeletesFromBeforeLoss(t *testing.T) {

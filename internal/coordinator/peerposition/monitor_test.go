@@ -157,8 +157,17 @@ func TestMonitorWaitsForPeers(t *testing.T) {
 
 func TestSealedPositionFitsRecordOfReleasedPeers(t *testing.T) {
 	position := &wire.LogPosition{Term: math.MaxUint64, Index: math.MaxUint64, Hash: make([]byte, 32)}
-	if size := len(sealPosition(testKey, testGroupID, position)); size > 127 {
-		t.Fatalf("a sealed position has %d bytes; expected at most 127", size)
+	const timeMs, changeCount = 1 << 41, 1 << 34
+	position.LossOrigin = &wire.LossOrigin{TimeMs: timeMs, PreviousTimeMs: timeMs, PreviousChangeCount: changeCount}
+	for range 3 {
+		position.LossOrigin.EarlierStates = append(position.LossOrigin.EarlierStates, &wire.RestoredState{OriginTimeMs: timeMs, ChangeCount: changeCount})
+	}
+	sealed := sealPosition(testKey, testGroupID, position)
+	if len(sealed) > 127 {
+		t.Fatalf("a sealed position has %d bytes; expected at most 127", len(sealed))
+	}
+	if count := len(openPosition(testKey, testGroupID, sealed).GetLossOrigin().GetEarlierStates()); count != 2 || len(position.LossOrigin.EarlierStates) != 3 {
+		t.Fatalf("the sealed position has %d earlier states, and its argument %d; expected 2 and 3", count, len(position.LossOrigin.EarlierStates))
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 
 const (
 	macBytes = 16
+	// maxSealedBytes is the most that a peer of any release stores.
+	maxSealedBytes = 127
 	// The MACs of catalog version 3 have earlierPositionLabel, and the shard's index in place of the group's ID.
 	positionLabel        = "log position v1"
 	earlierPositionLabel = "shard position v1"
@@ -22,7 +24,12 @@ func computeMAC(key *crypt.Key, label string, index uint32, encoded []byte) []by
 	return mac[:macBytes]
 }
 
+// sealPosition omits the earliest states of the position's origin that do not fit.
 func sealPosition(key *crypt.Key, groupID uint32, position *wire.LogPosition) []byte {
+	position = proto.CloneOf(position)
+	for origin := position.LossOrigin; len(origin.GetEarlierStates()) > 0 && macBytes+proto.Size(position) > maxSealedBytes; {
+		origin.EarlierStates = origin.EarlierStates[:len(origin.EarlierStates)-1]
+	}
 	encoded, _ := proto.Marshal(position) // A message without strings always has an encoding.
 	return append(computeMAC(key, positionLabel, groupID, encoded), encoded...)
 }

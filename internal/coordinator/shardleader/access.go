@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -22,6 +24,9 @@ type shardAccess struct {
 
 	random        *rand.Rand
 	deferredParts deferredParts
+	// awaitedPeers caches a true result of isPeerAwaited. inventoriedTime is when that first found every peer inventoried.
+	awaitedPeers    syncutil.Lease
+	inventoriedTime atomic.Pointer[time.Time]
 }
 
 // getVolume returns the current version of a volume. One whose records were purged has no files and no holders.

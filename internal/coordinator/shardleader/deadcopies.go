@@ -68,6 +68,13 @@ func (r *reconciler) removeListedFiles(ctx context.Context, peerID, volumeID uin
 
 // removeUnneededFiles sends one request for those of a peer's unrecorded deadFiles whose bytes no live file needs.
 func (r *reconciler) removeUnneededFiles(ctx context.Context, key holderKey, deadFiles []*wire.FileEntry) error {
+	deadFiles, postponed, err := r.omitPostponedFiles(key.volumeID, deadFiles)
+	if !postponed.IsEmpty() {
+		r.peersWithKeptFiles.Store(key.peerID, struct{}{})
+	}
+	if err != nil || len(deadFiles) == 0 {
+		return err
+	}
 	token, err := r.peerClient.fetchDeadRemovalToken(ctx, key)
 	if err != nil {
 		return err

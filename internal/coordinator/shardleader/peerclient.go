@@ -39,9 +39,10 @@ func (c *peerClient) fetchInventory(ctx context.Context, peerID uint64) (*wire.I
 // checkNoUnknownCopies fails if a holder has a generation that the catalog has no record of. Dropping the holder would
 // destroy a file that was acknowledged in a lost history.
 func (c *peerClient) checkNoUnknownCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	unknown := c.Shard.ListUnknownGenerations(volume.ID)
-	if unknown.IsEmpty() {
-		return nil
+	postponable, err := c.listPostponableGenerations(volume.ID, volume.ListDead().Subtract(holder.Unremoved))
+	unknown := c.Shard.ListUnknownGenerations(volume.ID).Union(postponable)
+	if err != nil || unknown.IsEmpty() {
+		return err
 	}
 	response, err := c.fetchInventory(ctx, holder.PeerID)
 	if err != nil {

@@ -22,10 +22,14 @@ func (l *Leader) ClassifyCopies(ctx context.Context, request *wire.ClassifyCopie
 		return nil, err
 	}
 	response := &wire.ClassifyCopiesResponse{}
-	return response, l.Group.View(func(reader pebble.Reader) (err error) {
+	err := l.Group.View(func(reader pebble.Reader) (err error) {
 		response.Classes, err = l.Shard.ClassifyCopies(reader, request.VolumeId, request.Files)
 		return err
 	})
+	if err == nil && request.PostponesRemovals {
+		err = l.reclassifyPostponedCopies(request.Files, response.Classes)
+	}
+	return response, err
 }
 
 // AdoptFiles records verified files under the generations that the peers list.

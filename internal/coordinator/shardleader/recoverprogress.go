@@ -140,13 +140,13 @@ func (l *Leader) GetRecoveryStatus(ctx context.Context, _ *wire.ShardRequest) (s
 
 // countAwaitedPeers returns the number of known peers that are not inventoried. Expired peers count too, because even one
 // can return with the last copy of a file.
-func (l *Leader) countAwaitedPeers() (count int64, err error) {
+func (a *shardAccess) countAwaitedPeers() (count int64, err error) {
 	var isInventoried map[uint64]bool
-	err = l.Group.View(func(reader pebble.Reader) (err error) {
+	err = a.Group.View(func(reader pebble.Reader) (err error) {
 		isInventoried, err = catalog.ReadInventoriedPeers(reader)
 		return err
 	})
-	l.PeerTable.Read(func(table *peertable.Table) {
+	a.PeerTable.Read(func(table *peertable.Table) {
 		for _, peer := range table.Peers {
 			if !isInventoried[peer.ID] {
 				count++

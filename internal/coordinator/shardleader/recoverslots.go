@@ -30,7 +30,7 @@ func (u *uploadService) findExcludedVolume(fileID []byte) (excluded *catalog.Vol
 	return excluded, err
 }
 
-// expireRestoredSlots frees the slots that absent peers have of a file in the volume from which it is excluded.
+// expireRestoredSlots frees the slots that absent peers and postponed removals have of a file in the volume from which it is excluded.
 func (u *uploadService) expireRestoredSlots(ctx context.Context, fileID []byte) error {
 	volume, err := u.findExcludedVolume(fileID)
 	if volume == nil {
@@ -42,6 +42,13 @@ func (u *uploadService) expireRestoredSlots(ctx context.Context, fileID []byte) 
 				return err
 			}
 		}
+	}
+	file, err := u.readFile(fileID)
+	if err != nil {
+		return err
+	}
+	if file.VolumeId == volume.ID && !catalog.HasGeneration(file) {
+		u.trimmer.remover.removePostponedCopies(ctx, u.getVolume(volume.ID), file.Generation)
 	}
 	return ctx.Err()
 }

@@ -39,7 +39,7 @@ func (r *remover) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume
 }
 
 // sendRemovals asks a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
-// kept is the dead generations whose bytes a live file needs.
+// kept is the dead generations whose bytes a live file needs, or whose removal is postponed.
 func (r *remover) sendRemovals(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (kept seqset.Set, err error) {
 	evicted := holder.Unremoved.Intersect(volume.ListFiles())
 	kept, deadErr := r.removeDeadGenerations(ctx, volume, holder, holder.Unremoved.Subtract(evicted))
@@ -59,10 +59,13 @@ func (r *remover) removeFilesInBackground(ctx context.Context, volume *catalog.V
 		ctx = consensus.WithBackground(ctx)
 	}
 	kept, err := r.sendRemovals(ctx, volume, holder)
-	if err == nil && !kept.IsEmpty() {
-		return newNeededBytesError(makeHolderKey(volume, holder), kept)
+	switch {
+	case err != nil, kept.IsEmpty():
+		return err
+	case kept.Subtract(r.Shard.ListReopenableGenerations(volume.ID)).IsEmpty():
+		return errRemovalPostponed
 	}
-	return err
+	return newNeededBytesError(makeHolderKey(volume, holder), kept)
 }
 
 // removeEvictedCopies sends requests for those of the evicted files that pass the guard, which decides each request by itself.
@@ -98,6 +101,13 @@ func (r *remover) removeDeadGenerations(ctx context.Context, volume *catalog.Vol
 		files, _, err := r.readManifest(volume.ID, seqset.Of(generations...), maxRemovalFiles, unlimitedBytes)
 		if err != nil {
 			return "", err
+		}
+		files, postponed, err := r.omitPostponedFiles(volume.ID, files)
+		if err != nil {
+			return "", err
+		}
+		if kept = kept.Union(postponed); len(files) == 0 {
+			continue
 		}
 		var token int64
 		if token, failure = r.peerClient.fetchDeadRemovalToken(ctx, makeHolderKey(volume, holder)); failure != nil {

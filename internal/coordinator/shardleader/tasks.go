@@ -2,6 +2,7 @@ package shardleader
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -112,7 +113,9 @@ func (r *taskRunner) startTask(ctx context.Context, kind taskKind, slot *taskSlo
 		event := func() {
 			slot.cancel = nil
 			r.taskCounts[kind]--
-			if hasFailed && !slot.isReset {
+			if errors.Is(err, errRemovalPostponed) && !slot.isReset {
+				slot.retryTime, slot.failureCount = time.Now().Add(postponementInterval), 0
+			} else if hasFailed && !slot.isReset {
 				slot.retryTime = time.Now().Add(minRetryDelay << min(slot.failureCount, maxRetryDoubles))
 				// A lost quorum says nothing about the task.
 				if link.GetCode(err) != link.CodeNotLeader {

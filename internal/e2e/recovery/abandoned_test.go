@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	raftrecovery "github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
@@ -96,7 +97,7 @@ func TestRepeatedRestoreOfOneBackupKeepsItsDeletes(t *testing.T) {
 	c.WaitForDiskCopies(file, 0)
 }
 
-// Every history here descends from the first backup, but a position names only the last step of its history.
+// Every history here descends from the first backup.
 func TestRestoreAfterTwoDescendantsKeepsItsDeletes(t *testing.T) {
 	c := startCluster(t, nil)
 	file, _ := c.uploadNewFile()
@@ -112,32 +113,78 @@ func TestRestoreAfterTwoDescendantsKeepsItsDeletes(t *testing.T) {
 	restoreBackup(c.TakeBackup())
 	restoreBackup(firstPath)
 	c.startPeers(c.peers[1])
-	var symptom error
-	c.WaitUntil(func() error {
-		c.RunCommand("recover", "--cluster-file", c.Manifest().ClusterFile)
-		if len(c.ListDiskCopies(file)) == 0 {
-			return nil
-		}
-		if code := c.WaitForAnswer(0, http.MethodHead, getFilePath(file), nil).StatusCode; code != http.StatusOK {
-			return fmt.Errorf("a copy remains, and the file has status %d; expected its removal or its return", code)
-		}
-		symptom = errors.New("the deleted file has status 200")
-		return nil
-	})
-	testutil.ExpectFailure(t, "a restore after two descendants of its backup undoes the backup's pending deletes", symptom)
+	c.requireRecovery(0, "--finish")
+	c.WaitForDiskCopies(file, 0)
+	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 }
 
-// The only online peer was offline throughout the history that acknowledged the file again.
+// requireRemovalOfLaterDelete uploads and deletes a file. Its removal shows that the leader has checked the online peers' positions,
+// and sends them removals.
+func (c testCluster) requireRemovalOfLaterDelete() {
+	c.T.Helper()
+	file := c.Upload(clustertest.MakeContent(1000))
+	c.deleteByHash(file)
+	c.WaitForDiskCopies(file, 0)
+}
+
+// The online peers were offline throughout the history that acknowledged the file again.
 func TestAbandonedBackupKeepsCopyWithoutLaterPosition(t *testing.T) {
 	c := startCluster(t, nil)
-	file, abandonedPath := c.abandonDelete(1)
-	c.killHolders(c.peers[1:]...)
-	c.loseServers(abandonedPath, c.peers[0])
+	file, abandonedPath := c.abandonDelete(3)
+	c.killHolders(c.peers[3:]...)
+	c.loseServers(abandonedPath, c.peers[:3]...)
+	c.requireRemovalOfLaterDelete()
+	c.requireRecovery(0)
+	c.requireRemovalOfLaterDelete()
+	c.requireDiskCopies(file, c.peers...)
+	c.requireUnavailable(getFilePath(file))
+
+	c.startPeers(c.peers[3:]...)
+	c.WaitUntil(func() error {
+		c.RunCommand("recover", "--cluster-file", c.Manifest().ClusterFile)
+		response, err := c.SendRequest(0, http.MethodHead, getFilePath(file), nil)
+		if err == nil && response.StatusCode != http.StatusOK {
+			return fmt.Errorf("the file has status %d; expected 200", response.StatusCode)
+		}
+		return err
+	})
+	c.requireFiles(file)
+	c.requireDiskCopies(file, c.peers...)
+}
+
+// One peer never returns, so only a request about the content or the end of the recovery permits a removal.
+func TestPostponedRemovalsEndWithRequestOrRecovery(t *testing.T) {
+	c := startCluster(t, nil)
+	var files [3]clustertest.File
+	for index := range files {
+		files[index], _ = c.uploadNewFile()
+	}
+	c.ApplyToNodes(c.KillNode, c.peers...)
+	for _, file := range files {
+		c.deleteByHash(file)
+	}
+	c.loseServers(c.TakeBackup(), c.peers[1:]...)
+	uploaded, blocked, remaining := files[0], files[1], files[2]
+	c.Upload(uploaded.Content)
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", blocked.Hash, "--reason=test")
+	c.WaitForDiskCopies(blocked, 1)
+	c.requireDiskCopies(remaining, c.peers...)
+	c.requireRecovery(0, "--finish")
+	c.WaitForDiskCopies(remaining, 1)
+	c.requireFiles(uploaded)
+}
+
+func TestFinishedRecoveryKeepsCopyWithoutLaterPosition(t *testing.T) {
+	c := startCluster(t, nil)
+	file, abandonedPath := c.abandonDelete(3)
+	c.killHolders(c.peers[3:]...)
+	c.loseServers(abandonedPath, c.peers[:3]...)
+	c.requireRecovery(0, "--finish")
 	c.WaitUntil(func() error {
 		if slices.Contains(c.ListDiskCopies(file), c.peers[0]) {
 			return errors.New("the copy remains; if the known issue is fixed, make this an ordinary test")
 		}
 		return nil
 	})
-	testutil.ExpectFailure(t, "an abandoned backup removes copies until a later position is online", errors.New("the online peer has removed its copy"))
+	testutil.ExpectFailure(t, "an abandoned backup removes copies if its recovery ends before a later position is online", errors.New("the online peer has removed its copy"))
 }

@@ -284,8 +284,10 @@ type LossOrigin struct {
 	// state is unknown, and after a reopening.
 	PreviousTimeMs      int64  `protobuf:"varint,2,opt,name=previous_time_ms,json=previousTimeMs,proto3" json:"previous_time_ms,omitempty"`
 	PreviousChangeCount uint64 `protobuf:"varint,3,opt,name=previous_change_count,json=previousChangeCount,proto3" json:"previous_change_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The same pair for the earlier losses of this history, the latest first. A position has as many as fit its record.
+	EarlierStates []*RestoredState `protobuf:"bytes,4,rep,name=earlier_states,json=earlierStates,proto3" json:"earlier_states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossOrigin) Reset() {
@@ -339,6 +341,67 @@ func (x *LossOrigin) GetPreviousChangeCount() uint64 {
 	return 0
 }
 
+func (x *LossOrigin) GetEarlierStates() []*RestoredState {
+	if x != nil {
+		return x.EarlierStates
+	}
+	return nil
+}
+
+// RestoredState is the state from which an accepted loss continued.
+type RestoredState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// LossOrigin.time_ms of the state's history, or zero if that had no loss.
+	OriginTimeMs  int64  `protobuf:"varint,1,opt,name=origin_time_ms,json=originTimeMs,proto3" json:"origin_time_ms,omitempty"`
+	ChangeCount   uint64 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredState) Reset() {
+	*x = RestoredState{}
+	mi := &file_wire_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredState) ProtoMessage() {}
+
+func (x *RestoredState) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredState.ProtoReflect.Descriptor instead.
+func (*RestoredState) Descriptor() ([]byte, []int) {
+	return file_wire_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestoredState) GetOriginTimeMs() int64 {
+	if x != nil {
+		return x.OriginTimeMs
+	}
+	return 0
+}
+
+func (x *RestoredState) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
 // ShardHistory is a shard's position, and the state of its last rollback: a restore, or a majority of old disks.
 type ShardHistory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +419,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +431,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[5]
+	mi := &file_wire_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +444,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{5}
+	return file_wire_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardHistory) GetTermId() uint64 {
@@ -439,7 +502,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +514,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[6]
+	mi := &file_wire_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +527,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{6}
+	return file_wire_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryCommand) GetTimeMs() int64 {
@@ -589,7 +652,7 @@ type BeginRollback struct {
 
 func (x *BeginRollback) Reset() {
 	*x = BeginRollback{}
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +664,7 @@ func (x *BeginRollback) String() string {
 func (*BeginRollback) ProtoMessage() {}
 
 func (x *BeginRollback) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[7]
+	mi := &file_wire_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +677,7 @@ func (x *BeginRollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRollback.ProtoReflect.Descriptor instead.
 func (*BeginRollback) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{7}
+	return file_wire_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeginRollback) GetLostPosition() *HistoryPosition {
@@ -649,7 +712,7 @@ type RecoveryProgress struct {
 
 func (x *RecoveryProgress) Reset() {
 	*x = RecoveryProgress{}
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +724,7 @@ func (x *RecoveryProgress) String() string {
 func (*RecoveryProgress) ProtoMessage() {}
 
 func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[8]
+	mi := &file_wire_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +737,7 @@ func (x *RecoveryProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProgress.ProtoReflect.Descriptor instead.
 func (*RecoveryProgress) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{8}
+	return file_wire_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryProgress) GetShard() uint32 {
@@ -730,7 +793,7 @@ type PinFilesRequest struct {
 
 func (x *PinFilesRequest) Reset() {
 	*x = PinFilesRequest{}
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +805,7 @@ func (x *PinFilesRequest) String() string {
 func (*PinFilesRequest) ProtoMessage() {}
 
 func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[9]
+	mi := &file_wire_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +818,7 @@ func (x *PinFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinFilesRequest.ProtoReflect.Descriptor instead.
 func (*PinFilesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{9}
+	return file_wire_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PinFilesRequest) GetShard() uint32 {
@@ -785,7 +848,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +860,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_history_proto_msgTypes[10]
+	mi := &file_wire_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +873,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_wire_history_proto_rawDescGZIP(), []int{10}
+	return file_wire_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryStatus) GetHistory() *ShardHistory {
@@ -855,12 +918,16 @@ const file_wire_history_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12:\n" +
 	"\vloss_origin\x18\x04 \x01(\v2\x19.holdfast.wire.LossOriginR\n" +
-	"lossOrigin\"\x83\x01\n" +
+	"lossOrigin\"\xc8\x01\n" +
 	"\n" +
 	"LossOrigin\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12(\n" +
 	"\x10previous_time_ms\x18\x02 \x01(\x03R\x0epreviousTimeMs\x122\n" +
-	"\x15previous_change_count\x18\x03 \x01(\x04R\x13previousChangeCount\"\xc0\x01\n" +
+	"\x15previous_change_count\x18\x03 \x01(\x04R\x13previousChangeCount\x12C\n" +
+	"\x0eearlier_states\x18\x04 \x03(\v2\x1c.holdfast.wire.RestoredStateR\rearlierStates\"X\n" +
+	"\rRestoredState\x12$\n" +
+	"\x0eorigin_time_ms\x18\x01 \x01(\x03R\foriginTimeMs\x12!\n" +
+	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\"\xc0\x01\n" +
 	"\fShardHistory\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12(\n" +
@@ -909,37 +976,39 @@ func file_wire_history_proto_rawDescGZIP() []byte {
 	return file_wire_history_proto_rawDescData
 }
 
-var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_history_proto_goTypes = []any{
 	(*HistoryPosition)(nil),     // 0: holdfast.wire.HistoryPosition
 	(*PeerPosition)(nil),        // 1: holdfast.wire.PeerPosition
 	(*EarlierPeerPosition)(nil), // 2: holdfast.wire.EarlierPeerPosition
 	(*LogPosition)(nil),         // 3: holdfast.wire.LogPosition
 	(*LossOrigin)(nil),          // 4: holdfast.wire.LossOrigin
-	(*ShardHistory)(nil),        // 5: holdfast.wire.ShardHistory
-	(*HistoryCommand)(nil),      // 6: holdfast.wire.HistoryCommand
-	(*BeginRollback)(nil),       // 7: holdfast.wire.BeginRollback
-	(*RecoveryProgress)(nil),    // 8: holdfast.wire.RecoveryProgress
-	(*PinFilesRequest)(nil),     // 9: holdfast.wire.PinFilesRequest
-	(*RecoveryStatus)(nil),      // 10: holdfast.wire.RecoveryStatus
-	nil,                         // 11: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	(*RestoredState)(nil),       // 5: holdfast.wire.RestoredState
+	(*ShardHistory)(nil),        // 6: holdfast.wire.ShardHistory
+	(*HistoryCommand)(nil),      // 7: holdfast.wire.HistoryCommand
+	(*BeginRollback)(nil),       // 8: holdfast.wire.BeginRollback
+	(*RecoveryProgress)(nil),    // 9: holdfast.wire.RecoveryProgress
+	(*PinFilesRequest)(nil),     // 10: holdfast.wire.PinFilesRequest
+	(*RecoveryStatus)(nil),      // 11: holdfast.wire.RecoveryStatus
+	nil,                         // 12: holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
 }
 var file_wire_history_proto_depIdxs = []int32{
 	0,  // 0: holdfast.wire.EarlierPeerPosition.position:type_name -> holdfast.wire.HistoryPosition
 	4,  // 1: holdfast.wire.LogPosition.loss_origin:type_name -> holdfast.wire.LossOrigin
-	7,  // 2: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
-	8,  // 3: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
-	9,  // 4: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
-	0,  // 5: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
-	4,  // 6: holdfast.wire.HistoryCommand.reopen_dead_generations:type_name -> holdfast.wire.LossOrigin
-	0,  // 7: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
-	5,  // 8: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
-	11, // 9: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 2: holdfast.wire.LossOrigin.earlier_states:type_name -> holdfast.wire.RestoredState
+	8,  // 3: holdfast.wire.HistoryCommand.begin_rollback:type_name -> holdfast.wire.BeginRollback
+	9,  // 4: holdfast.wire.HistoryCommand.record_progress:type_name -> holdfast.wire.RecoveryProgress
+	10, // 5: holdfast.wire.HistoryCommand.pin_files:type_name -> holdfast.wire.PinFilesRequest
+	0,  // 6: holdfast.wire.HistoryCommand.skip_placements:type_name -> holdfast.wire.HistoryPosition
+	4,  // 7: holdfast.wire.HistoryCommand.reopen_dead_generations:type_name -> holdfast.wire.LossOrigin
+	0,  // 8: holdfast.wire.BeginRollback.lost_position:type_name -> holdfast.wire.HistoryPosition
+	6,  // 9: holdfast.wire.RecoveryStatus.history:type_name -> holdfast.wire.ShardHistory
+	12, // 10: holdfast.wire.RecoveryStatus.unrecorded_copy_counts:type_name -> holdfast.wire.RecoveryStatus.UnrecordedCopyCountsEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_history_proto_init() }
@@ -947,7 +1016,7 @@ func file_wire_history_proto_init() {
 	if File_wire_history_proto != nil {
 		return
 	}
-	file_wire_history_proto_msgTypes[6].OneofWrappers = []any{
+	file_wire_history_proto_msgTypes[7].OneofWrappers = []any{
 		(*HistoryCommand_BeginTermId)(nil),
 		(*HistoryCommand_BeginRollback)(nil),
 		(*HistoryCommand_RecordProgress)(nil),
@@ -961,7 +1030,7 @@ func file_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_history_proto_rawDesc), len(file_wire_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,12 +89,14 @@ func (CopyClass) EnumDescriptor() ([]byte, []int) {
 
 // ClassifyCopiesRequest compares a volume's listed files with the catalog. The files, but not necessarily the volume, belong to shard.
 type ClassifyCopiesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	VolumeId      uint64                 `protobuf:"fixed64,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Files         []*FileEntry           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	VolumeId uint64                 `protobuf:"fixed64,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Files    []*FileEntry           `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	// True gives COPY_CLASS_RECORDED to a copy that a delete from before the last loss covers, while a peer's position could still undo that.
+	PostponesRemovals bool `protobuf:"varint,780,opt,name=postpones_removals,json=postponesRemovals,proto3" json:"postpones_removals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClassifyCopiesRequest) Reset() {
@@ -146,6 +148,13 @@ func (x *ClassifyCopiesRequest) GetFiles() []*FileEntry {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *ClassifyCopiesRequest) GetPostponesRemovals() bool {
+	if x != nil {
+		return x.PostponesRemovals
+	}
+	return false
 }
 
 // ClassifyCopiesResponse has one class for each file of the request.
@@ -638,11 +647,12 @@ var File_wire_loss_proto protoreflect.FileDescriptor
 
 const file_wire_loss_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/loss.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"z\n" +
+	"\x0fwire/loss.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"\xaa\x01\n" +
 	"\x15ClassifyCopiesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12.\n" +
-	"\x05files\x18\x03 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\"L\n" +
+	"\x05files\x18\x03 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12.\n" +
+	"\x12postpones_removals\x18\x8c\x06 \x01(\bR\x11postponesRemovals\"L\n" +
 	"\x16ClassifyCopiesResponse\x122\n" +
 	"\aclasses\x18\x01 \x03(\x0e2\x18.holdfast.wire.CopyClassR\aclasses\"v\n" +
 	"\x11AdoptFilesRequest\x12\x14\n" +
