@@ -133,6 +133,7 @@ func (c *coordinator) runShardLeader(ctx, raftTerm context.Context, group *conse
 	c.setLeader(shard, leader)
 	removeFileLeases, removeNameLeases := c.fileLeases.AddTable(shard, leader.GetFileLeases()), c.nameLeases.AddTable(shard, leader.GetNameLeases())
 	worker.Go(func() { c.requestSweeps(ctx, shard) })
+	worker.Go(func() { c.resumeLostTakedowns(ctx, group) })
 	// Requests are redirected as soon as the leadership ends, while its tasks are still stopping.
 	redirecting := make(chan struct{})
 	context.AfterFunc(ctx, func() { c.setLeader(shard, nil); removeFileLeases(); removeNameLeases(); close(redirecting) })

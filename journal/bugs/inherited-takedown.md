@@ -20,7 +20,7 @@
 **Rejected.** Starting again within the loss's own command: the higher number would override a lift that another shard has kept. An ordinary bound: gateways keep it, so a file recovered after the lift would be unreadable in every outage.
 
 **Tests.** `TestInheritedTakedownDeletesUnrecordedCopiesOnlyOnRequest`, `TestInheritedTakedownKeepsUploadSinceLoss`, `TestRevocableTombstoneEndsWithLoadThatOmitsIt`, and in `e2e/recovery`: `TestTakedownThatOnlyOtherShardsKeptIsResumed`, `TestRestoredTakedownHidesLaterUploadInOutage`, `TestPendingAndLiftedTakedownsAreResumedAfterMixedLoss` and `TestRecoverAdoptsNoFileThatAnotherShardBlocks`. The last also passes without the fix, because it cannot make `recover` precede the gateways.
-`TestRecoverRestoresTakedownThatNoLeaderResumes` fails without the step of `recover`. The three unit tests each failed with their part of the rule disabled.
+`TestRecoverRestoresTakedownThatNoLeaderResumes` failed without the step of `recover`, which a leader can now precede. The three unit tests each failed with their part of the rule disabled.
 
 **Cost.** After a loss, each takedown costs a few commands in every shard, and each load of tombstones reads the shard's takedowns. A takedown whose lift was lost blocks until it is lifted again. For up to ten minutes after that lift, a gateway serves a copy from before the loss only with the catalog's answer.
 Below catalog version 5, a file's shard refuses a takedown that it has lost, so that and `recover` wait for the upgrade.
@@ -33,4 +33,6 @@ A takedown that no shard has kept must be repeated, like any change of the lost 
 `recover` spreads them without waiting for the gateways, so the manual runs it before the credentials resume.
 
 **A shard that alone has had a loss.** The other shards mark nothing, so no leader resumes a finished takedown that it lacks. `recover` at first skipped those too, and adopted the file. It now spreads every takedown whose latest state any shard lacks, at no further read.
-Until then, or until the receipt is read, the shard serves the content (`TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover`). Both tests commit shard 0's record directly, after a loss of all shards. No run has made only one shard lose its history.
+Until its recovery ends, a shard's leader also compares its takedowns with the next shard's, and has a gateway spread each finished one that it lacks. One shard with a loss always precedes one without, so that finds them all.
+It costs one scan of that table every 2 seconds, plus 20 ms for each record. `TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover` was an expected failure, and now waits for the block instead of sleeping.
+Both tests commit shard 0's record directly, after a loss of all shards. No run has made only one shard lose its history.

@@ -21,13 +21,14 @@ Letting a lift override a later number with the same `start`: a client's repetit
 
 **Cost.**
 
-- The names that a restore brings back stay listed until the operator repeats the takedown. Reading them gets 451.
+- The names that a restore brings back stay listed until the operator repeats the takedown. A `GET` of one gets 451, and a `HEAD` 200.
 - Content whose lift was lost, or is overridden by a renumbered state, is blocked until it is lifted again. The upgrade of a cluster with an earlier mixed loss can cause that too, for the takedowns that it lists.
 - A leader has the gateways confirm each waiting takedown again about once a minute.
 - For up to ten minutes after the lift, each read of that file is a linearizable lookup, and gets 503 in an outage.
 - A gateway of the fourth release can serve a kept file, and cannot read, repeat or lift an inherited takedown.
 
 **A retry with the original idempotency key** of a takedown from before the loss is no repetition while that key is on record: it removes nothing, and returns the current receipt. That can no longer be a lift that nobody made.
+On real processes, 24 such retries after a client's lift returned `lifted` and kept the later uploads, and 24 after a mixed loss returned the blocking state.
 
 **Tests.** `TestInheritedTakedownBlocksRecordedFile`, `TestRenumberedTakedownKeepsNameOfUnrecordedFile` and `TestRepeatedTakedownAtEarlierGatewayAfterLossRemovesCopies` were expected failures.
 The second now takes the renumbered state from a real file's shard. The third requires a refusal, because an earlier gateway's repetition cannot be told from a resumption.

@@ -4,10 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"sync/atomic"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -18,7 +15,7 @@ func (r *recovery) restoreTakedowns(ctx context.Context) error {
 	latest, isUnfinished := map[string]*wire.Takedown{}, map[string]bool{}
 	currentShardCounts := map[string]uint32{}
 	for shard := range r.shardCount {
-		err := r.scanTakedowns(ctx, shard, func(record *wire.TakedownRecord) {
+		err := wire.ScanTakedowns(ctx, r.getShardLeader(shard), shard, func(record *wire.TakedownRecord) {
 			fileID := string(record.Takedown.FileId)
 			if record.Takedown.Follows(latest[fileID]) {
 				latest[fileID], currentShardCounts[fileID] = record.Takedown, 0
@@ -71,25 +68,4 @@ func (r *recovery) replicateTakedown(ctx context.Context, takedown *wire.Takedow
 		return err
 	})
 	return awaitsRequest.Load(), err
-}
-
-func (s *Session) scanTakedowns(ctx context.Context, shard uint32, visit func(*wire.TakedownRecord)) error {
-	request := &wire.ScanNamesRequest{Shard: shard, Prefix: wire.MakeNameKey(wire.NameTable_NAME_TABLE_TAKEDOWNS), Limit: namePageSize}
-	for {
-		page, err := wire.ScanNames.Call(ctx, s.getShardLeader(shard), request)
-		if err != nil {
-			return err
-		}
-		for _, value := range page.Values {
-			record := &wire.TakedownRecord{}
-			if err := proto.Unmarshal(value, record); err != nil {
-				return err
-			}
-			visit(record)
-		}
-		if !page.IsTruncated {
-			return nil
-		}
-		request.Start = slices.Concat(page.Keys[len(page.Keys)-1], []byte{0})
-	}
 }

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -285,7 +284,7 @@ func TestRecoverAdoptsNoFileThatAnotherShardBlocks(t *testing.T) {
 }
 
 // commitFinishedTakedown gives shard 0 the record that it has of a finished takedown if only shard 1, which has file, has had a loss.
-// No leader resumes that record.
+// The leader of shard 0 does not resume that record.
 func (c testCluster) commitFinishedTakedown(file clustertest.File) {
 	c.T.Helper()
 	fileID, err := hex.DecodeString(file.FileID)
@@ -316,18 +315,12 @@ func TestRecoverRestoresTakedownThatNoLeaderResumes(t *testing.T) {
 }
 
 func TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover(t *testing.T) {
-	// observationPeriod outlasts the delay of a leader's first resumption.
-	const observationPeriod = 5 * time.Second
 	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
-	file, _ := c.uploadToAll(c.makeFile(1).Content)
-	c.loseChangesOfShard(func() {})
-	c.commitFinishedTakedown(file)
-	time.Sleep(observationPeriod)
-	var symptom error
-	if c.WaitForAnswer(0, http.MethodGet, getFilePath(file), nil).StatusCode == http.StatusOK {
-		symptom = fmt.Errorf("content whose takedown is complete in shard 0 has status 200 after %v; expected 404", observationPeriod)
-	}
-	c.WaitForAnswer(0, http.MethodGet, getFilePath(file)+"/takedown", nil)
-	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
-	testutil.ExpectFailure(t, "a shard that alone had a loss lacks a finished takedown until recover or a read of its receipt", symptom)
+	recorded, forgotten := c.makeFile(1), c.makeFile(1)
+	c.uploadToAll(recorded.Content)
+	c.loseChangesOfShard(func() { c.uploadToAll(forgotten.Content) })
+	c.commitFinishedTakedown(recorded)
+	c.commitFinishedTakedown(forgotten)
+	c.waitForStatus(http.StatusNotFound, getFilePath(forgotten))
+	c.requireBothFilesBlocked(recorded, forgotten)
 }
