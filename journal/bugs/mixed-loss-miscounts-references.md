@@ -41,3 +41,10 @@ One name is enough, because the removal of its reference finds the next. This al
 
 **Cost.** Until `recover --finish`, each removal of references calls every shard, so a purge gets 503 while any is down. At other times, a gateway that removes references reads the shard's recovery status, at most
 once in 250 ms for each concurrent removal. Two concurrent purges of names from before the loss can leave their content, as they always do for a file from before the loss. Gateways of earlier releases do not ask.
+
+## What remains
+
+With `--trust-disk`, each group accepts a loss by itself. If only the name's shard has, the file's shard is in no recovery, so the gateway does not ask, and the shard keeps no reference for `recover`
+(`TestRemovalFindsLostNameOfShardThatAloneHadLoss`, an expected failure on mock shards). The name is one whose purge was acknowledged, and its content had been removed.
+
+An attempt read the recovery status of every shard before each removal, and passed that test. It was dropped: every purge of every cluster, with or without a loss, would then fail while any shard is down.
