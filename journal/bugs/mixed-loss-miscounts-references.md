@@ -40,7 +40,7 @@ One name is enough, because the removal of its reference finds the next. This al
 **Tests.** `TestUploadBeforeRecoverGivesDanglingNameItsReference` and `TestPurgeBeforeRecoverKeepsContentOfDanglingVersion` fail without the fix.
 
 **Cost.** Until `recover --finish`, each removal of references calls every shard, so a purge gets 503 while any is down. At other times, a gateway that removes references reads the shard's recovery status, at most
-once in 250 ms for each concurrent removal. Two concurrent purges of names from before the loss can leave their content, as they always do for a file from before the loss. Gateways of earlier releases do not ask.
+once in 250 ms for each concurrent removal. The purge of a name from before the loss can leave its content, as it always does for a file from before the loss: until a sweep confirms the added reference, its release can pin the file. Gateways of earlier releases do not ask.
 
 ## What remains
 

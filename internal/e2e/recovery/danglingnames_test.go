@@ -66,6 +66,8 @@ func TestUploadBeforeRecoverGivesDanglingNameItsReference(t *testing.T) {
 
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, purgedPaths[0]+"?purge=true", nil)
 	c.requireContent(purgedPaths[1], purged.Content)
+	// The release of an unconfirmed reference from before the loss can pin its file.
+	c.sweepReferences()
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, purgedPaths[1]+"?purge=true", nil)
 	c.WaitForDiskCopies(purged, 0)
 }
@@ -81,6 +83,7 @@ func TestPurgeBeforeRecoverKeepsContentOfDanglingVersion(t *testing.T) {
 	})
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("other"), file.Content)
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("other")+"?purge=true", nil)
+	c.sweepReferences()
 	c.requireFiles(file)
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, path+"?purge=true", nil)
 	c.WaitForDiskCopies(file, 0)
