@@ -10,4 +10,4 @@
 
 **Cost.** One field in the inventory.
 
-**What remains.** The receipt's omission is an expected failure, `TestTakedownListsOfflineDestinationOfInterruptedRepair`. The catalog has no record of an ended placement, and none was added.
+**What remains.** The receipt's omission is an expected failure, `TestTakedownListsOfflineDestinationOfInterruptedRepair`. The catalog has no record of an ended placement. No fix was built: keeping the placement until its discard is confirmed would hold a slot of the copy limit while the peer is offline, and a separate record would be new state in every interrupted repair.

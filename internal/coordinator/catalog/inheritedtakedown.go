@@ -50,10 +50,13 @@ func (t *shardTransaction) needsRestart(record *wire.TakedownRecord, next *wire.
 	return record.PrecedesLoss || isRequested && (next.IsInherited || !isDeleted)
 }
 
-// restartTakedown returns the start of a takedown under the next number.
+// restartTakedown returns the start of a takedown under the next number. Only a client's request gives it a new completion time.
 func restartTakedown(takedown *wire.Takedown, isRequested bool) *wire.Takedown {
 	next := proto.CloneOf(takedown)
-	next.Number, next.Stage, next.CompletedMs, next.IsInherited = next.Number+1, wire.Takedown_STAGE_STARTED, 0, !isRequested
+	next.Number, next.Stage, next.IsInherited = next.Number+1, wire.Takedown_STAGE_STARTED, !isRequested
+	if isRequested {
+		next.CompletedMs = 0
+	}
 	return next
 }
 

@@ -286,6 +286,7 @@ func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, r
 		}
 	}
 	if hasUpload {
+		t.recordBlockedParts(change)
 		t.remove(uploadKey)
 		t.removeParts(uploadKey, change.Kind == wire.ChangeName_KIND_ABORT_UPLOAD, result)
 	}

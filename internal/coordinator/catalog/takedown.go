@@ -185,15 +185,32 @@ func (t *shardTransaction) removeBlockedNames(command *wire.RemoveBlockedNames, 
 		t.fail(proto.Unmarshal(value, version))
 		names = append(names, version.MakeFileName())
 	}
-	number := binary.BigEndian.AppendUint32(nil, record.Takedown.Number)
 	for _, name := range names {
-		reference := t.removeName(name, command.TimeMs, result)
-		name.RemovedMs = command.TimeMs
-		t.write(wire.MakeFileKey(wire.NameTable_NAME_TABLE_REMOVED_NAMES, fileID, number, encodeName(name), reference), name)
+		t.recordRemovedName(record, name, t.removeName(name, command.TimeMs, result), command.TimeMs)
 	}
-	record.RemovedNameCount += int64(len(names))
 	record.HasNames = t.mayHaveNames(fileID)
 	t.writeTakedown(record)
+}
+
+// recordRemovedName adds a name to a takedown's receipt. The caller writes record.
+func (t *shardTransaction) recordRemovedName(record *wire.TakedownRecord, name *wire.FileName, reference []byte, timeMs int64) {
+	number := binary.BigEndian.AppendUint32(nil, record.Takedown.Number)
+	name.RemovedMs = timeMs
+	t.write(wire.MakeFileKey(wire.NameTable_NAME_TABLE_REMOVED_NAMES, record.Takedown.FileId, number, encodeName(name), reference), name)
+	record.RemovedNameCount++
+}
+
+// recordBlockedParts precedes the removal of an upload's parts, and adds them to the receipt of the takedown that aborts it, if any.
+func (t *shardTransaction) recordBlockedParts(change *wire.ChangeName) {
+	if len(change.BlockedFileId) == 0 || !t.hasCatalogVersion5() {
+		return
+	}
+	if record := t.readTakedown(change.BlockedFileId); record != nil {
+		t.visitParts(makeUploadKey(change), func(name *wire.FileName, part *wire.ObjectRecord) {
+			t.recordRemovedName(record, name, part.Reference, wire.GetReferenceTime(change.OperationId))
+		})
+		t.writeTakedown(record)
+	}
 }
 
 // removeName removes an existing record without retaining it, and returns its reference.

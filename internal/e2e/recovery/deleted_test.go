@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -226,6 +228,23 @@ func (c testCluster) waitForTakedowns(state string, expectedCount int) {
 		}
 		return nil
 	})
+}
+
+func TestRestoredTakedownKeepsItsCompletionTime(t *testing.T) {
+	c := startCluster(t, nil)
+	file := c.makeFile(0)
+	readCompletionTime := func() time.Time {
+		c.waitForCompleteTakedowns(1)
+		var receipt client.Receipt
+		c.Require(json.Unmarshal(c.WaitForAnswer(0, http.MethodGet, getFilePath(file)+"/takedown", nil).Body, &receipt))
+		return receipt.CompletedAt
+	}
+	c.RequireCommand(cliutil.ExitSuccess, "takedown", file.Hash, "--reason=Disputed")
+	expected := readCompletionTime()
+	c.loseServers(c.TakeBackup())
+	if actual := readCompletionTime(); expected.IsZero() || !actual.Equal(expected) {
+		t.Errorf("completed_at is %v after the restore; expected %v", actual, expected)
+	}
 }
 
 func TestRestoredTakedownHidesLaterUploadInOutage(t *testing.T) {

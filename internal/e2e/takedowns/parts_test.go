@@ -42,6 +42,13 @@ func TestTakedownAbortsOnlyUploadsWhosePartsAreItsContent(t *testing.T) {
 	c.completeTakedown(file.Hash)
 	c.requireS3Error("NoSuchUpload", c.listParts(blocked))
 	c.Require(c.listParts(unrelated))
+	receipt, err := c.API.GetReceipt(t.Context(), file.Hash)
+	isOtherName := func(name client.FileName) bool {
+		return name.Key != "blocked" || name.Kind != "part" || name.RemovedAt.IsZero()
+	}
+	if c.Require(err); receipt.RemovedNameCount != 2 || len(receipt.RemovedNames) != 2 || slices.ContainsFunc(receipt.RemovedNames, isOtherName) {
+		t.Errorf("the receipt is %+v; expected the two parts of the aborted upload", receipt)
+	}
 }
 
 func TestTakedownAbortsUploadOfContentThatWasNeverStored(t *testing.T) {

@@ -146,8 +146,11 @@ func TestTakedownRemovesEveryNameAndBlocksEveryRouteUntilLifted(t *testing.T) {
 	for _, name := range receipt.RemovedNames {
 		removed = append(removed, name.String())
 	}
+	for partNumber := 1; partNumber <= 2; partNumber++ {
+		names = append(names, fmt.Sprintf("family/halves (part %d of upload %s)", partNumber, *halves.UploadId))
+	}
 	slices.Sort(names)
-	if slices.Sort(removed); !slices.Equal(removed, names) || receipt.RemovedNameCount != 5 || receipt.State != client.TakedownComplete || receipt.Reason != reason {
+	if slices.Sort(removed); !slices.Equal(removed, names) || receipt.RemovedNameCount != 7 || receipt.State != client.TakedownComplete || receipt.Reason != reason {
 		t.Fatalf("the receipt is %+v; expected a complete one with the names %q", receipt, names)
 	}
 	for _, path := range []string{"/v1/files/" + file.Hash, makeObjectPath("family/photo"), makeObjectPath("public/photo")} {
@@ -175,7 +178,7 @@ func TestTakedownRemovesEveryNameAndBlocksEveryRouteUntilLifted(t *testing.T) {
 	})
 	c.requireNoDanglingNames()
 
-	if repeated := c.runTakedown(cliutil.ExitSuccess, file.Hash, "--reason", "another"); repeated.Reason != reason || repeated.RemovedNameCount != 5 {
+	if repeated := c.runTakedown(cliutil.ExitSuccess, file.Hash, "--reason", "another"); repeated.Reason != reason || repeated.RemovedNameCount != 7 {
 		t.Errorf("a repeated takedown has the receipt %+v; expected the first", repeated)
 	}
 	if list := string(c.RequireCommand(cliutil.ExitSuccess, "takedown", "--list")); strings.Count(list, "\n") != 1 || !strings.HasPrefix(list, file.Hash) {
@@ -187,7 +190,7 @@ func TestTakedownRemovesEveryNameAndBlocksEveryRouteUntilLifted(t *testing.T) {
 	c.requireRead(http.StatusNotFound, "/v1/files/"+file.Hash)
 	c.putObject("family/photo", content)
 	c.requireRead(http.StatusOK, makeObjectPath("family/photo"))
-	if second := c.runTakedown(cliutil.ExitSuccess, file.Hash, "--reason", "another"); second.Reason != "another" || len(second.RemovedNames) != 6 {
+	if second := c.runTakedown(cliutil.ExitSuccess, file.Hash, "--reason", "another"); second.Reason != "another" || len(second.RemovedNames) != 8 {
 		t.Errorf("the second takedown has the receipt %+v; expected the names of both", second)
 	}
 

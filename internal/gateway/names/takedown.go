@@ -298,7 +298,7 @@ func (s *Store) ListTakedowns(ctx context.Context, afterFileID []byte, limit int
 		}
 		// After an accepted loss, the file's shard may still lack it.
 		if record.NeedsGateway && record.Takedown.Stage == wire.Takedown_STAGE_COMPLETE {
-			record.Takedown.Stage, record.Takedown.CompletedMs = wire.Takedown_STAGE_STARTED, 0
+			record.Takedown.Stage = wire.Takedown_STAGE_STARTED
 		}
 		takedowns = append(takedowns, record.Takedown)
 	}

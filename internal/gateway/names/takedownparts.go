@@ -4,6 +4,7 @@ package names
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -73,7 +74,7 @@ func (r *takedownRun) completeTakedown(ctx context.Context, takedown *wire.Taked
 
 func (r *takedownRun) commitCompletion(ctx context.Context, takedown *wire.Takedown) error {
 	completed := proto.CloneOf(takedown)
-	completed.Stage, completed.CompletedMs = wire.Takedown_STAGE_COMPLETE, time.Now().UnixMilli()
+	completed.Stage, completed.CompletedMs = wire.Takedown_STAGE_COMPLETE, cmp.Or(takedown.CompletedMs, time.Now().UnixMilli())
 	return r.replicateState(ctx, completed)
 }
 
@@ -154,6 +155,7 @@ func (s *Store) abortUploadsAndComplete(takedown *wire.Takedown, candidates []ca
 		return err
 	}
 	for _, candidate := range blocked {
+		candidate.abort.BlockedFileId = takedown.FileId
 		if _, err := s.changeName(ctx, candidate.shard, candidate.abort, nil); err != nil && !errors.Is(err, ErrNoUpload) {
 			return fmt.Errorf("abort upload %s: %w", candidate.abort.UploadId, err)
 		}

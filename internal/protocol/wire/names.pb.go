@@ -2095,6 +2095,8 @@ type ChangeName struct {
 	MaxGrowthBytes *int64 `protobuf:"varint,500,opt,name=max_growth_bytes,json=maxGrowthBytes,proto3,oneof" json:"max_growth_bytes,omitempty"`
 	// For the abort of an upload: it fails with STATUS_CONDITION_FAILED unless MultipartRecord.modified_ms is lower.
 	IdleBeforeMs *int64 `protobuf:"varint,501,opt,name=idle_before_ms,json=idleBeforeMs,proto3,oneof" json:"idle_before_ms,omitempty"`
+	// For the abort of an upload: its parts become removed names of this file's takedown. It needs catalog version 5.
+	BlockedFileId []byte `protobuf:"bytes,541,opt,name=blocked_file_id,json=blockedFileId,proto3" json:"blocked_file_id,omitempty"`
 	// For the delete of a move's source: recorded if the source is retained.
 	PendingMove *PendingMove `protobuf:"bytes,502,opt,name=pending_move,json=pendingMove,proto3" json:"pending_move,omitempty"`
 	// The change fails with STATUS_CREDIT_CHANGED unless its bucket's QuotaCredit has this round and, with uses_credit, covers its growth.
@@ -2327,6 +2329,13 @@ func (x *ChangeName) GetIdleBeforeMs() int64 {
 		return *x.IdleBeforeMs
 	}
 	return 0
+}
+
+func (x *ChangeName) GetBlockedFileId() []byte {
+	if x != nil {
+		return x.BlockedFileId
+	}
+	return nil
 }
 
 func (x *ChangeName) GetPendingMove() *PendingMove {
@@ -3815,7 +3824,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xe9\f\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x92\r\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -3848,7 +3857,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0flifted_takedown\x18\xf0\x01 \x01(\rR\x0eliftedTakedown\x121\n" +
 	"\x14suggested_version_id\x18\xfc\x02 \x01(\x06R\x12suggestedVersionId\x12.\n" +
 	"\x10max_growth_bytes\x18\xf4\x03 \x01(\x03H\x03R\x0emaxGrowthBytes\x88\x01\x01\x12*\n" +
-	"\x0eidle_before_ms\x18\xf5\x03 \x01(\x03H\x04R\fidleBeforeMs\x88\x01\x01\x12>\n" +
+	"\x0eidle_before_ms\x18\xf5\x03 \x01(\x03H\x04R\fidleBeforeMs\x88\x01\x01\x12'\n" +
+	"\x0fblocked_file_id\x18\x9d\x04 \x01(\fR\rblockedFileId\x12>\n" +
 	"\fpending_move\x18\xf6\x03 \x01(\v2\x1a.holdfast.wire.PendingMoveR\vpendingMove\x12'\n" +
 	"\fcredit_round\x18\x88\x04 \x01(\x04H\x05R\vcreditRound\x88\x01\x01\x12 \n" +
 	"\vuses_credit\x18\x89\x04 \x01(\bR\n" +

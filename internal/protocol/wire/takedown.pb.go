@@ -89,7 +89,7 @@ type Takedown struct {
 	Stage  Takedown_Stage   `protobuf:"varint,5,opt,name=stage,proto3,enum=holdfast.wire.Takedown_Stage" json:"stage,omitempty"`
 	Reason string           `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	Start  *TakedownRequest `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
-	// The gateway's Unix time, or zero if the takedown has not reached STAGE_COMPLETE.
+	// The gateway's Unix time, or zero if the takedown has not reached STAGE_COMPLETE. An inherited one keeps that of its earlier number.
 	CompletedMs int64 `protobuf:"varint,8,opt,name=completed_ms,json=completedMs,proto3" json:"completed_ms,omitempty"`
 	// The file's latest lift, which precedes start unless the stage is STAGE_LIFTED.
 	Lift *TakedownRequest `protobuf:"bytes,9,opt,name=lift,proto3" json:"lift,omitempty"`
