@@ -34,5 +34,5 @@ This replaced the exempt writes, the locks between moves and readings, the memor
 - Each moved object keeps two small rows.
 - A gateway that is killed between a share and its version leaves the share behind. So a command that ends a share for good also aborts the charge's unnamed ones, which costs it one read, and a commit if other shares remain
   (`TestPurgeFreesSpaceAfterMoveThatCommittedNoName`). After an expiry, a takedown or a second failure, the sweep removes them within about an hour.
-- A restore drops all charges, because a charge and its shares could be from different times. Each name then counts by itself.
+- A restore drops all charges [unless it is of one backup](bugs/restore-counts-moved-object-twice.md), because a charge and its shares could be from different times. Each name then counts by itself.
 - Without a retention, an overwrite frees a moved object's bytes only if it has the last share. If it fits only by that, it [aborts the unnamed shares](bugs/unnamed-share-blocked-overwrite.md) and [locks the charge](bugs/move-beside-overwrite-exceeded-quota.md).

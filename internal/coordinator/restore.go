@@ -131,5 +131,8 @@ func seedRestoredGroup(batch *pebble.Batch, groupID uint32, request *wire.Prepar
 	if err := catalog.UndoLostMoves(batch, request.LastVersionIds, getLossTime(request)); err != nil {
 		return err
 	}
+	if request.KeepsCharges {
+		return catalog.RestoreShardWithCharges(batch, request.Directory.Epoch, getLossTime(request))
+	}
 	return catalog.RestoreShard(batch, request.Directory.Epoch, getLossTime(request))
 }

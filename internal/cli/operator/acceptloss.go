@@ -266,6 +266,7 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	request := &wire.PrepareRestoreRequest{Directory: directory, TimeMs: time.Now().UnixMilli(), Buckets: a.buckets.listCorrections()}
 	request.LastVersionIds = a.lastVersionIDs
 	request.LostTerm, request.LostIndex = a.stateQuery.findHighestPosition()
+	request.KeepsCharges = !slices.ContainsFunc(a.histories, func(found history) bool { return found.GroupID != wire.RootGroup && found.Source != SourceBackup })
 	for _, found := range a.histories {
 		if found.Source != SourceNothing {
 			request.StagedGroupIds = append(request.StagedGroupIds, found.GroupID)

@@ -6,6 +6,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -26,9 +27,11 @@ func makeShareKey(chargeID, reference []byte) []byte {
 	return wire.MakeFileKey(wire.NameTable_NAME_TABLE_CHARGES, chargeID, reference)
 }
 
+func (t *shardTransaction) getChargeEpoch() uint32 { return cmp.Or(t.meta.ChargeEpoch, t.meta.Epoch) }
+
 // hasShare reports whether a charge counts the bytes of record, which may be nil.
 func (t *shardTransaction) hasShare(record *wire.ObjectRecord) bool {
-	return record.GetShare() != nil && record.Share.Epoch == t.meta.Epoch
+	return record.GetShare() != nil && record.Share.Epoch == t.getChargeEpoch()
 }
 
 // readCharge returns the row and the reference of a charge's oldest share, or nil if it has no share.
@@ -104,7 +107,7 @@ func (t *shardTransaction) addShare(command *wire.AddShare) Result {
 	}
 	t.write(makeShareKey(command.ChargeId, command.Reference), charge)
 	t.trackReference(command.ChargeId, command.Reference)
-	return Result{Name: &wire.NameResult{Share: &wire.ChargeShare{ChargeId: command.ChargeId, Reference: command.Reference, Epoch: t.meta.Epoch}}}
+	return Result{Name: &wire.NameResult{Share: &wire.ChargeShare{ChargeId: command.ChargeId, Reference: command.Reference, Epoch: t.getChargeEpoch()}}}
 }
 
 // ensureShare returns the share of command.Version, and creates its charge if it has none. It returns nil if the version has ended.
@@ -119,7 +122,7 @@ func (t *shardTransaction) ensureShare(command *wire.AddShare) *wire.ChargeShare
 		return record.GetShare()
 	}
 	shared := proto.CloneOf(record)
-	shared.Share = &wire.ChargeShare{ChargeId: command.ChargeId, Reference: command.VersionReference, Epoch: t.meta.Epoch}
+	shared.Share = &wire.ChargeShare{ChargeId: command.ChargeId, Reference: command.VersionReference, Epoch: t.getChargeEpoch()}
 	t.write(name.MakeRecordKey(), shared)
 	t.updateNameIndex(name, record, shared)
 	t.write(makeShareKey(command.ChargeId, command.VersionReference), &wire.Charge{Bucket: name.Bucket, Size: record.Size})
@@ -202,6 +205,7 @@ func (t *shardTransaction) finishShareUses(result *wire.NameResult) {
 
 // dropCharges makes every record count by itself again. It accompanies a new epoch, whose shards can be from different times.
 func (t *shardTransaction) dropCharges() {
+	t.meta.ChargeEpoch = 0
 	prefix := wire.MakeNameKey(wire.NameTable_NAME_TABLE_CHARGES)
 	t.fail(t.batch.DeleteRange(prefix, wire.ComputePrefixEnd(prefix), nil))
 	t.fail(scanRecords(t.batch, byte(wire.NameTable_NAME_TABLE_USAGE), func(key []byte, _ *wire.BucketUsage) error {

@@ -127,6 +127,20 @@ func TestRestoreCountsObjectWhoseChargeIsLost(t *testing.T) {
 func TestRestoreCountsBothNamesOfMoveOnce(t *testing.T) {
 	shard, share := openShardWithCharge(t)
 	shard.putSharedObject(share)
+	for epoch := range uint32(2) {
+		batch := shard.db.NewIndexedBatch()
+		requireSuccess(t, errors.Join(RestoreShardWithCharges(batch, 5+epoch, time.UnixMilli(150)), batch.Commit(nil), shard.Load(shard.db)))
+		shard.requireCountedBytes(7)
+	}
+	// A later restore without charges makes the kept shares void.
+	shard.restore(time.UnixMilli(160))
+	shard.purgeTestKey()
+	shard.requireCountedBytes(7)
+}
+
+func TestRestoreOfSeveralHistoriesCountsBothNamesOfMoveOnce(t *testing.T) {
+	shard, share := openShardWithCharge(t)
+	shard.putSharedObject(share)
 	shard.requireCountedBytes(7)
 	shard.restore(time.UnixMilli(150))
 	var symptom error
@@ -136,5 +150,5 @@ func TestRestoreCountsBothNamesOfMoveOnce(t *testing.T) {
 	} else {
 		shard.requireCountedBytes(7)
 	}
-	testutil.ExpectFailure(t, "after a restore, both names of an undone or interrupted move count toward the quota", symptom)
+	testutil.ExpectFailure(t, "after a restore that is not of one backup, both names of an undone or interrupted move count toward the quota", symptom)
 }

@@ -32,12 +32,21 @@ func RestoreRoot(batch *pebble.Batch, directory *wire.Directory) error {
 
 // RestoreShard moves the shard state in an indexed batch, from a backup or from SeedShard, to a new epoch.
 func RestoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time) error {
+	return restoreShard(batch, epoch, restoreTime, (*shardTransaction).dropCharges)
+}
+
+// RestoreShardWithCharges is RestoreShard for an epoch whose shards are all from one backup, which has the cause of each of its changes.
+func RestoreShardWithCharges(batch *pebble.Batch, epoch uint32, restoreTime time.Time) error {
+	return restoreShard(batch, epoch, restoreTime, func(t *shardTransaction) { t.meta.ChargeEpoch = t.getChargeEpoch() })
+}
+
+func restoreShard(batch *pebble.Batch, epoch uint32, restoreTime time.Time, restoreCharges func(*shardTransaction)) error {
 	t := openRestoreTransaction(batch)
 	if err := checkFormatVersion(t.meta.FormatVersion); err != nil {
 		return err
 	}
+	restoreCharges(t)
 	t.meta.Epoch = epoch
-	t.dropCharges()
 	t.recordLossWithLineage(restoreTime)
 	err := scanRecords(batch, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		volume := decodeVolume(binary.BigEndian.Uint64(key[1:]), record)

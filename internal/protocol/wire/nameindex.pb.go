@@ -359,7 +359,7 @@ type ChargeShare struct {
 	// It has the form of a file ID, which selects the charge's shard.
 	ChargeId  []byte `protobuf:"bytes,1,opt,name=charge_id,json=chargeId,proto3" json:"charge_id,omitempty"`
 	Reference []byte `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The shard's epoch when the share was added. A share of an earlier epoch is void.
+	// The epoch that began when charges were last dropped before the share was added. A later drop makes the share void.
 	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -413,8 +413,10 @@ type PrepareRestoreRequest struct {
 	Buckets map[string]*BucketRecord `protobuf:"bytes,460,rep,name=buckets,proto3" json:"buckets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By shard, the last version ID of its history. A shard undoes the moves to later versions.
 	LastVersionIds []uint64 `protobuf:"fixed64,500,rep,packed,name=last_version_ids,json=lastVersionIds,proto3" json:"last_version_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// All shards are from one backup, so each share that a version has is in its charge's shard.
+	KeepsCharges  bool `protobuf:"varint,540,opt,name=keeps_charges,json=keepsCharges,proto3" json:"keeps_charges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRestoreRequest) Reset() {
@@ -494,6 +496,13 @@ func (x *PrepareRestoreRequest) GetLastVersionIds() []uint64 {
 		return x.LastVersionIds
 	}
 	return nil
+}
+
+func (x *PrepareRestoreRequest) GetKeepsCharges() bool {
+	if x != nil {
+		return x.KeepsCharges
+	}
+	return false
 }
 
 // CommitRestoreRequest replaces a coordinator's replicas with those that it has prepared for an epoch.
@@ -1998,7 +2007,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\texport_id\x18\x02 \x01(\x06R\bexportId\"\\\n" +
 	"\x13StageRestoreRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12/\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\xaf\x03\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.holdfast.wire.StateChunkR\x05chunk\"\xd5\x03\n" +
 	"\x15PrepareRestoreRequest\x126\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x18.holdfast.wire.DirectoryR\tdirectory\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12)\n" +
@@ -2007,7 +2016,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	"lost_index\x18\x84\x01 \x01(\x04R\tlostIndex\x12L\n" +
 	"\abuckets\x18\xcc\x03 \x03(\v21.holdfast.wire.PrepareRestoreRequest.BucketsEntryR\abuckets\x12)\n" +
-	"\x10last_version_ids\x18\xf4\x03 \x03(\x06R\x0elastVersionIds\x1aW\n" +
+	"\x10last_version_ids\x18\xf4\x03 \x03(\x06R\x0elastVersionIds\x12$\n" +
+	"\rkeeps_charges\x18\x9c\x04 \x01(\bR\fkeepsCharges\x1aW\n" +
 	"\fBucketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\",\n" +

@@ -195,7 +195,9 @@ type ShardMeta struct {
 	// Absent until the first job of fsck --verify.
 	Verification *wire.VerificationJob `protobuf:"bytes,370,opt,name=verification,proto3" json:"verification,omitempty"`
 	// Absent until a program with catalog version 5 records an accepted loss.
-	Lineage       *Lineage `protobuf:"bytes,520,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,520,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The epoch of the valid shares, if a restore has kept those of an earlier one. Otherwise it is zero.
+	ChargeEpoch   uint32 `protobuf:"varint,540,opt,name=charge_epoch,json=chargeEpoch,proto3" json:"charge_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *ShardMeta) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *ShardMeta) GetChargeEpoch() uint32 {
+	if x != nil {
+		return x.ChargeEpoch
+	}
+	return 0
 }
 
 // Lineage tells a shard's own accepted losses from those of other histories.
@@ -2770,7 +2779,7 @@ var File_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x16wire/namequeries.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x17wire/verification.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\xbe\b\n" +
+	"\x15catalog/catalog.proto\x12\x10holdfast.catalog\x1a\x14wire/directory.proto\x1a\x10wire/shard.proto\x1a\x12wire/history.proto\x1a\x16wire/invitations.proto\x1a\x0fwire/loss.proto\x1a\x16wire/namequeries.proto\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\x1a\x13wire/recovery.proto\x1a\x17wire/verification.proto\x1a\x12wire/updates.proto\x1a\x13wire/versions.proto\"\xe2\b\n" +
 	"\tShardMeta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2797,7 +2806,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x0etarget_periods\x18\xd2\x01 \x03(\v2\x1e.holdfast.catalog.TargetPeriodR\rtargetPeriods\x12-\n" +
 	"\x04feed\x18\xf0\x01 \x01(\v2\x18.holdfast.wire.FeedRangeR\x04feed\x12C\n" +
 	"\fverification\x18\xf2\x02 \x01(\v2\x1e.holdfast.wire.VerificationJobR\fverification\x124\n" +
-	"\alineage\x18\x88\x04 \x01(\v2\x19.holdfast.catalog.LineageR\alineage\"\xb5\x01\n" +
+	"\alineage\x18\x88\x04 \x01(\v2\x19.holdfast.catalog.LineageR\alineage\x12\"\n" +
+	"\fcharge_epoch\x18\x9c\x04 \x01(\rR\vchargeEpoch\"\xb5\x01\n" +
 	"\aLineage\x121\n" +
 	"\x06origin\x18\x01 \x01(\v2\x19.holdfast.wire.LossOriginR\x06origin\x12(\n" +
 	"\x10rollback_time_ms\x18\x02 \x01(\x03R\x0erollbackTimeMs\x12'\n" +
