@@ -46,5 +46,9 @@ A model tester killed the coordinator during 24 uploads by name. All got 503, 8 
 
 These files were committed: a write commits its file, then its name in another shard, and deletes the file if it cannot commit the name. The peers' answer is thus the catalog's, which also serves the hash between the two commits.
 
-No fix was built. An announcement after the name's commit would not suffice, because the leader's inventory and the location indexes pass on every committed file. They would have to withhold a file until its shard has learned of a name.
-That is a third commit before each acknowledgement. Keeping the file instead would leave content without a name after every failed upload, outside any quota.
+**A failed attempt.** The upload's session stayed open after the file's commit, and announced it only after the name's. The script then passed six of six rounds, in which each upload has its own key.
+With one key for all, uploads wait between their commits, and 1 to 22 of 24 refused ones were again served and then got 404, in six of six rounds. By the code, the location indexes and the leader's inventories pass on every committed file.
+The change was dropped: it also lets a name be committed before three holders have answered, and an attempt that is answered from its record would announce nothing.
+
+**Not built.** Indexes and inventories could withhold a file until its shard has learned of a name. That is a third commit before each acknowledgement, and the catalog would have to withhold it too.
+Keeping the file instead would leave content without a name after every failed upload, outside any quota.
