@@ -106,6 +106,24 @@ func (l *changeLog) recordMarker(key []byte, markerMs int64) {
 	}
 }
 
+// recordUnfinishedPurge notes the versions of key that the purge with result has left to its gateway.
+func (l *changeLog) recordUnfinishedPurge(key []byte, result *wire.NameResult) {
+	if l != nil && result.UnpurgedVersionId != nil && l.t.hasCatalogVersion5() {
+		record, hash := l.readRecentChange(key), sha256.Sum256(key)
+		record.PurgedVersionId = max(record.PurgedVersionId, *result.UnpurgedVersionId)
+		l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
+	}
+}
+
+// isPurged reports whether a recent purge covers a version of change's key, although the shard may still have it.
+func (l *changeLog) isPurged(change *wire.ChangeName, versionID uint64) bool {
+	if l == nil {
+		return false
+	}
+	purgedID := l.readRecentChange(makeObjectKey(change)).PurgedVersionId
+	return purgedID != 0 && versionID <= purgedID
+}
+
 // isOvertaken reports whether change may undo one that reached the shard after its fence, and so may have begun after
 // its client left. A change counts from its first attempt, so that concurrent changes all pass with their second.
 func (l *changeLog) isOvertaken(change *wire.ChangeName) bool {

@@ -145,12 +145,6 @@ func (t *shardTransaction) removeShare(chargeID, reference []byte) bool {
 	return true
 }
 
-// isShareAborted reports whether a cancellation, a purge or a sweep may have removed the share of change.
-func (t *shardTransaction) isShareAborted(change *wire.ChangeName) bool {
-	return change.Share != nil && (wire.GetReferenceTime(change.Share.Reference) < t.readAbortTime() ||
-		t.read(makeIDKey(prefixOutcome, change.Share.Reference), &wire.NameResult{}))
-}
-
 // chooseShare returns the share of the object or part that change puts over current, which may be nil.
 func (t *shardTransaction) chooseShare(change *wire.ChangeName, current *wire.ObjectRecord) *wire.ChargeShare {
 	switch {

@@ -4,6 +4,7 @@ package catalog
 // version before it, so it has no row or expiry of its own, and ends when it has no earlier version left to hide.
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -77,6 +78,9 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 	if log.isChangedInSilence(objectKey, change, current) {
 		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
 	}
+	if t.uncoversUnheldVersion(change, current) {
+		return wire.NameResult_STATUS_VERSION_NOT_HELD
+	}
 	switch version := t.findVersion(change.Bucket, change.Key, id); {
 	case current != nil && current.VersionId == id:
 		log.recordChange(objectKey, change, result, max(current.ModifiedMs, current.EarlierModifiedMs))
@@ -84,7 +88,7 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 		t.purgeHistory(change.Bucket, change.Key, &id)
 		t.replaceObject(describeChangedName(change), current, nil, change.ProposedMs)
 		result.HasReplaced = true
-		t.uncoverVersion(change)
+		t.uncoverVersion(change, log)
 	case version != nil && version.VersionId == id:
 		t.purgeVersion(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: id}, result)
 	case version.FindDeleteMarker(id) >= 0:
@@ -92,7 +96,7 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 		log.recordChange(objectKey, change, result, 0)
 		t.setDeleteMarkers(change.Bucket, change.Key, version, slices.Delete(version.Retention.DeleteMarkers, index, index+1))
 		if result.VersionId = id; current == nil {
-			t.uncoverVersion(change)
+			t.uncoverVersion(change, log)
 		}
 	default:
 		t.purgeHistory(change.Bucket, change.Key, &id)
@@ -100,10 +104,27 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 	return wire.NameResult_STATUS_OK
 }
 
+// uncoversUnheldVersion implements wire.ChangeName.Held. current is the key's object, or nil.
+func (t *shardTransaction) uncoversUnheldVersion(change *wire.ChangeName, current *wire.ObjectRecord) bool {
+	if change.Held == nil || !t.hasCatalogVersion5() {
+		return false
+	}
+	latest, held := t.findVersion(change.Bucket, change.Key, math.MaxUint64), change.Held
+	var coveringIDs []uint64
+	if current != nil {
+		coveringIDs = append(coveringIDs, current.VersionId)
+	}
+	for _, marker := range latest.GetRetention().GetDeleteMarkers() {
+		coveringIDs = append(coveringIDs, marker.VersionId)
+	}
+	return latest != nil && slices.Equal(coveringIDs, []uint64{*change.RemovedVersionId}) &&
+		(!bytes.Equal(held.FileId, latest.FileId) || len(held.Reference) != wire.ReferenceSize || t.isAborted(held.Reference))
+}
+
 // uncoverVersion gives a key without an object the state of its latest retained version.
-func (t *shardTransaction) uncoverVersion(change *wire.ChangeName) {
+func (t *shardTransaction) uncoverVersion(change *wire.ChangeName, log *changeLog) {
 	switch version := t.findVersion(change.Bucket, change.Key, math.MaxUint64); {
-	case version == nil:
+	case version == nil || log.isPurged(change, version.VersionId):
 	case len(version.Retention.DeleteMarkers) == 0:
 		name := &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
 		if t.dropVersion(name, version); t.hasCatalogVersion5() {

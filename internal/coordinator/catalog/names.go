@@ -150,6 +150,11 @@ func (t *shardTransaction) scanNames(prefix []byte, limit uint32) *wire.ScanName
 	return page
 }
 
+// isAborted reports whether a cancellation, a delete or a sweep may have removed a reference or a share that has had no name.
+func (t *shardTransaction) isAborted(reference []byte) bool {
+	return wire.GetReferenceTime(reference) < t.readAbortTime() || t.read(makeIDKey(prefixOutcome, reference), &wire.NameResult{})
+}
+
 func (t *shardTransaction) readAbortTime() int64 {
 	abortTime := &wrapperspb.Int64Value{}
 	t.read(makeKey(prefixAbortTime), abortTime)
@@ -168,7 +173,7 @@ func makeUploadKey(change *wire.ChangeName) []byte {
 func isFinal(result *wire.NameResult) bool {
 	return result.Status != wire.NameResult_STATUS_BUCKET_INACTIVE && result.Status != wire.NameResult_STATUS_OVERTAKEN &&
 		result.Status != wire.NameResult_STATUS_CHANGED_IN_SILENCE && result.Status != wire.NameResult_STATUS_TAKEDOWN_LIFTED &&
-		result.Status != wire.NameResult_STATUS_CREDIT_CHANGED
+		result.Status != wire.NameResult_STATUS_CREDIT_CHANGED && result.Status != wire.NameResult_STATUS_VERSION_NOT_HELD
 }
 
 // changeNameOnce records each outcome, rejections included, so that a late duplicate cannot take effect.
@@ -300,10 +305,10 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 	if status := checkCondition(change.Condition, current); status != wire.NameResult_STATUS_OK {
 		return status
 	}
-	if t.isShareAborted(change) {
+	if change.Share != nil && t.isAborted(change.Share.Reference) {
 		return wire.NameResult_STATUS_SHARE_ABORTED
 	}
-	if !t.hasRestoredVersion(change) {
+	if !t.hasRestoredVersion(change) || change.Restored != nil && log.isPurged(change, change.Restored.VersionId) {
 		return wire.NameResult_STATUS_NO_VERSION
 	}
 	if change.RemovedVersionId != nil {
@@ -341,6 +346,7 @@ func (t *shardTransaction) changeVersion(key []byte, change *wire.ChangeName, de
 		next.Share = t.chooseShare(change, current)
 	}
 	isRetained := t.updateVersions(change, current, result)
+	log.recordUnfinishedPurge(key, result)
 	if t.hasCatalogVersion5() {
 		result.CurrentSinceMs = next.GetCurrentSinceMs()
 	}

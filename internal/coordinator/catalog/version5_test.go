@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -209,5 +210,56 @@ func TestPeriodsOfConcurrentChangesDoNotOverlap(t *testing.T) {
 	shard.changeAt(5011, 1, nil)
 	if sinceMs := shard.changeAt(5010, 2, nil).CurrentSinceMs; sinceMs != 5011 {
 		t.Errorf("the later version is current since %d; expected 5011", sinceMs)
+	}
+}
+
+func TestRemovalUncoversOnlyHeldVersion(t *testing.T) {
+	for _, endsByMarker := range []bool{false, true} {
+		shard := openVersion5Shard(t)
+		shard.changeAt(100, 1, nil)
+		fileID, coveringID := shard.readCurrentObject().FileId, uint64(0)
+		if endsByMarker {
+			coveringID = shard.changeAt(200, 0, nil).VersionId
+		} else {
+			coveringID = shard.changeAt(200, 2, nil).VersionId
+		}
+		aborted := &wire.FileReference{FileId: fileID, Reference: wire.NewReference(0, time.Now())}
+		shard.execute(&wire.NameCommand{Command: &wire.NameCommand_CancelChange{CancelChange: aborted}})
+		requireRemoval := func(held *wire.FileReference, expected wire.NameResult_Status) {
+			change := shard.newChange(wire.ChangeName_KIND_DELETE)
+			change.RetentionMs, change.RemovedVersionId, change.Held, change.RequestKey = new(int64(1000)), &coveringID, held, []byte("request")
+			shard.requireStatus(change, expected)
+		}
+		for _, held := range []*wire.FileReference{{}, aborted, {FileId: makeFileID(9), Reference: wire.NewReference(0, time.Now())}} {
+			requireRemoval(held, wire.NameResult_STATUS_VERSION_NOT_HELD)
+		}
+		requireRemoval(&wire.FileReference{FileId: fileID, Reference: wire.NewReference(0, time.Now())}, wire.NameResult_STATUS_OK)
+		if object := shard.readCurrentObject(); !bytes.Equal(object.FileId, fileID) {
+			t.Errorf("the object is {%v}; expected the file %x", object, fileID)
+		}
+	}
+}
+
+func TestVersionsOfUnfinishedPurgeBecomeNoObject(t *testing.T) {
+	shard := openVersion5Shard(t)
+	oldestID := shard.changeAt(100, 1, nil).VersionId
+	for index := range maxPurgedVersions + 1 {
+		shard.changeAt(100, 2+index%2, nil)
+	}
+	if shard.changeAt(200, 0, func(change *wire.ChangeName) { change.IsPurge = true }).UnpurgedVersionId == nil {
+		t.Fatal("the purge has left no version")
+	}
+	undelete := shard.newChange(wire.ChangeName_KIND_PUT)
+	undelete.RetentionMs, undelete.Restored = new(int64(1000)), &wire.RestoredVersion{VersionId: oldestID}
+	shard.requireStatus(undelete, wire.NameResult_STATUS_NO_VERSION)
+
+	laterID, latestID := shard.changeAt(300, 4, nil).VersionId, shard.changeAt(300, 5, nil).VersionId
+	shard.changeAt(400, 0, func(change *wire.ChangeName) { change.RemovedVersionId = &latestID })
+	if id := shard.readCurrentObject().VersionId; id != laterID {
+		t.Fatalf("the object has the ID %x; expected %x, which followed the purge", id, laterID)
+	}
+	shard.changeAt(400, 0, func(change *wire.ChangeName) { change.RemovedVersionId = &laterID })
+	if object := (&wire.ObjectRecord{}); shard.readInto(makeObjectKey(undelete), object) {
+		t.Errorf("the purged version {%v} is the object", object)
 	}
 }

@@ -3,6 +3,7 @@ package shardleader
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,6 +38,9 @@ func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDe
 		response := &wire.InspectDeleteResponse{ReferenceCount: file.NameReferenceCount, IsRepeated: first != nil}
 		if file.State == catalogpb.FileRecord_STATE_COMMITTED {
 			response.VolumeId, response.Generation, response.ReferenceVersion = file.VolumeId, file.Generation, file.ReferenceVersion
+		}
+		if request.ListsReferences && err == nil {
+			response.References, err = catalog.ListReferencesBefore(reader, request.FileId, math.MaxInt64)
 		}
 		if lossTimeMs := n.Shard.GetMeta().History.GetRollbackTimeMs(); lossTimeMs != 0 && err == nil {
 			response.HasLoss = true

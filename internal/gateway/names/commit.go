@@ -100,6 +100,8 @@ func (s *Store) commitChange(ctx context.Context, shard *shard, change *wire.Cha
 		return nil, errReferenceAborted
 	case wire.NameResult_STATUS_SHARE_ABORTED:
 		return nil, errObjectChanged
+	case wire.NameResult_STATUS_VERSION_NOT_HELD:
+		return nil, errVersionNotHeld
 	case wire.NameResult_STATUS_CREDIT_CHANGED:
 		return nil, errCreditChanged
 	case wire.NameResult_STATUS_CONDITION_FAILED:

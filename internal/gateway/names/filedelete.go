@@ -84,14 +84,42 @@ func (d *fileDelete) beginDelete(ctx context.Context) (isBegun bool, err error) 
 	return false, newContentionError("the file")
 }
 
-// isNamed reports whether a file with more references than versions has an object, a part or a write in progress. Otherwise a
-// version has ended since file was read.
+// isNamed reports whether a file with more references than versions has an object or a part. Otherwise its references have
+// changed since file was read.
 func (d *fileDelete) isNamed(ctx context.Context, file *wire.InspectDeleteResponse) (bool, error) {
 	if hasName, err := d.hasIndexedName(ctx); hasName || err != nil {
 		return true, err
 	}
+	if err := d.abortWrites(ctx); err != nil {
+		return false, err
+	}
 	current, err := d.inspectUsedReferences(ctx)
 	return current.GetReferenceVersion() == file.ReferenceVersion, err
+}
+
+// abortWrites removes the file's references that have no name. They belong to writes that are interrupted, or that start again.
+func (d *fileDelete) abortWrites(ctx context.Context) error {
+	if !d.store.hasCatalogVersion5() {
+		return nil
+	}
+	file, err := callShard(ctx, d.fileShard, wire.InspectDelete, &wire.InspectDeleteRequest{Shard: d.fileShard.index, FileId: d.fileID, ListsReferences: true})
+	if err != nil {
+		return err
+	}
+	return visitShards(ctx, d.shards, func(ctx context.Context, shard *shard) error {
+		var entries []*wire.FileReference
+		for _, reference := range file.References {
+			if wire.GetReferenceShard(reference) == shard.index && !d.versions[string(reference)] {
+				entries = append(entries, &wire.FileReference{FileId: d.fileID, Reference: reference})
+			}
+		}
+		for page := range slices.Chunk(entries, MaxListEntries) {
+			if _, err := d.store.removeUnnamed(ctx, page); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // hasIndexedName reports whether the name index has an object or a part with the file's content.
@@ -255,21 +283,26 @@ func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference) 
 	}
 }
 
-// holdLatestVersion gives the file of a name's latest retained version a further reference until release is called, if the entry with
-// removedID covers it. So no delete by hash is decided while it becomes the object, which its file's shard would not notice.
-func (s *Store) holdLatestVersion(ctx context.Context, shard *shard, name Name, removedID uint64) (release func(), err error) {
+// errVersionNotHeld means that the removal of a version must start again, with another hold.
+var errVersionNotHeld = fmt.Errorf("%w: the key's latest retained version has changed", gateway.ErrUnavailable)
+
+// holdLatestVersion gives the file of a name's latest retained version a further reference until releaseHold, if the entry with removedID
+// covers it. So no delete by hash is decided while it becomes the object, which its file's shard would not notice. It returns wire.ChangeName.Held.
+func (s *Store) holdLatestVersion(ctx context.Context, shard *shard, name Name, removedID uint64) (*wire.FileReference, error) {
 	selected, err := shard.findRecord(ctx, shard.newVersionScan(name, 2), func(version *Object) bool { return version.Retention != nil })
 	if selected == nil || selected.VersionId >= removedID {
-		return func() {}, err
+		return &wire.FileReference{}, err
 	}
 	held := &Object{FileId: selected.FileId, Sha256: selected.Sha256}
 	if _, err := s.addReference(ctx, shard, held, nil, nil); err != nil && !errors.Is(err, gateway.ErrNotFound) {
 		return nil, err
 	}
-	return func() {
-		entry := &wire.FileReference{FileId: held.FileId, Reference: held.Reference}
-		if s.removeReferences(context.WithoutCancel(ctx), []*wire.FileReference{entry}) != nil {
-			s.cancelChange(shard, entry.FileId, entry.Reference)
-		}
-	}, nil
+	return &wire.FileReference{FileId: held.FileId, Reference: held.Reference}, nil
+}
+
+// releaseHold removes the result of holdLatestVersion. While its change may still be on its way, only the name's shard may release it.
+func (s *Store) releaseHold(ctx context.Context, shard *shard, held *wire.FileReference, isChangeFinal bool) {
+	if len(held.Reference) > 0 && (!isChangeFinal || s.removeReferences(context.WithoutCancel(ctx), []*wire.FileReference{held}) != nil) {
+		s.cancelChange(shard, held.FileId, held.Reference)
+	}
 }

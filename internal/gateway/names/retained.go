@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -132,13 +135,19 @@ func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) 
 	if err != nil {
 		return false, err
 	}
-	release, err := s.holdLatestVersion(ctx, shard, name, versionID)
-	if err != nil {
-		return false, err
+	// Beside the removal of many earlier versions, the number of attempts has no useful limit.
+	for count, startedAt := 0, time.Now(); count < maxAttempts || time.Since(startedAt) < callTimeout; count++ {
+		attempt := proto.CloneOf(change)
+		if attempt.Held, err = s.holdLatestVersion(ctx, shard, name, versionID); err != nil {
+			return false, err
+		}
+		result, err := s.deleteName(ctx, attempt, nil)
+		isRefused := errors.Is(err, errVersionNotHeld)
+		if s.releaseHold(ctx, shard, attempt.Held, err == nil || isRefused); !isRefused {
+			return result.GetVersionId() != 0, err
+		}
 	}
-	defer release()
-	result, err := s.deleteName(ctx, change, nil)
-	return result.GetVersionId() != 0, err
+	return false, newContentionError(name)
 }
 
 func (s *shard) newVersionScan(name Name, limit uint32) *wire.ScanNamesRequest {

@@ -283,6 +283,8 @@ const (
 	NameResult_STATUS_SHARE_ABORTED NameResult_Status = 521
 	// The result's references are the owner of the charge's lock, and then its only share.
 	NameResult_STATUS_CHARGE_LOCKED NameResult_Status = 522
+	// The gateway may add a reference to the file of the key's latest retained version, and repeat the change with that.
+	NameResult_STATUS_VERSION_NOT_HELD NameResult_Status = 523
 	// The delete of the file's last name has aborted the object's reference. The gateway may repeat the write with a new one.
 	NameResult_STATUS_REFERENCE_ABORTED NameResult_Status = 700
 )
@@ -308,6 +310,7 @@ var (
 		520: "STATUS_CREDIT_CHANGED",
 		521: "STATUS_SHARE_ABORTED",
 		522: "STATUS_CHARGE_LOCKED",
+		523: "STATUS_VERSION_NOT_HELD",
 		700: "STATUS_REFERENCE_ABORTED",
 	}
 	NameResult_Status_value = map[string]int32{
@@ -329,6 +332,7 @@ var (
 		"STATUS_CREDIT_CHANGED":     520,
 		"STATUS_SHARE_ABORTED":      521,
 		"STATUS_CHARGE_LOCKED":      522,
+		"STATUS_VERSION_NOT_HELD":   523,
 		"STATUS_REFERENCE_ABORTED":  700,
 	}
 )
@@ -2107,7 +2111,10 @@ type ChangeName struct {
 	// The reference of the current object's share, if this change has locked its charge.
 	LastShareReference []byte `protobuf:"bytes,523,opt,name=last_share_reference,json=lastShareReference,proto3" json:"last_share_reference,omitempty"`
 	// Identifies an HTTP/1 connection, or is zero. Its requests run in order, so silent_since_ms does not apply to its own changes.
-	ConnectionId  uint64 `protobuf:"fixed64,524,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	ConnectionId uint64 `protobuf:"fixed64,524,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
+	// With removed_version_id: a further reference of a file, or an empty message. The change fails with STATUS_VERSION_NOT_HELD if a version
+	// of another file would become the object, or if the reference may have been removed.
+	Held          *FileReference `protobuf:"bytes,525,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2387,13 @@ func (x *ChangeName) GetConnectionId() uint64 {
 	return 0
 }
 
+func (x *ChangeName) GetHeld() *FileReference {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 // LeaderTime is a reading of a leader's monotonic clock.
 type LeaderTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2538,8 +2552,10 @@ type RecentChange struct {
 	ConnectionId uint64 `protobuf:"fixed64,5,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
 	// With connection_id, the value of operation_ms before that connection's consecutive changes.
 	PrecedingOperationMs int64 `protobuf:"varint,6,opt,name=preceding_operation_ms,json=precedingOperationMs,proto3" json:"preceding_operation_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The highest NameResult.unpurged_version_id. No version up to it becomes the object again. It needs catalog version 5.
+	PurgedVersionId uint64 `protobuf:"fixed64,7,opt,name=purged_version_id,json=purgedVersionId,proto3" json:"purged_version_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecentChange) Reset() {
@@ -2610,6 +2626,13 @@ func (x *RecentChange) GetConnectionId() uint64 {
 func (x *RecentChange) GetPrecedingOperationMs() int64 {
 	if x != nil {
 		return x.PrecedingOperationMs
+	}
+	return 0
+}
+
+func (x *RecentChange) GetPurgedVersionId() uint64 {
+	if x != nil {
+		return x.PurgedVersionId
 	}
 	return 0
 }
@@ -3824,7 +3847,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x1b.holdfast.wire.BucketRecordR\x06record\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x125\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\x92\r\n" +
+	"\bdeadline\x18\x04 \x01(\v2\x19.holdfast.wire.LeaderTimeR\bdeadline\"\xc5\r\n" +
 	"\n" +
 	"ChangeName\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.holdfast.wire.ChangeName.KindR\x04kind\x12!\n" +
@@ -3865,7 +3888,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"usesCredit\x121\n" +
 	"\x05share\x18\x8a\x04 \x01(\v2\x1a.holdfast.wire.ChargeShareR\x05share\x121\n" +
 	"\x14last_share_reference\x18\x8b\x04 \x01(\fR\x12lastShareReference\x12$\n" +
-	"\rconnection_id\x18\x8c\x04 \x01(\x06R\fconnectionId\"}\n" +
+	"\rconnection_id\x18\x8c\x04 \x01(\x06R\fconnectionId\x121\n" +
+	"\x04held\x18\x8d\x04 \x01(\v2\x1c.holdfast.wire.FileReferenceR\x04held\"}\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_PUT\x10\x01\x12\x0f\n" +
@@ -3890,7 +3914,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x14period_abort_time_ms\x18\x03 \x01(\x03R\x11periodAbortTimeMs\x12'\n" +
 	"\x0fperiod_sequence\x18\x04 \x01(\x04R\x0eperiodSequence\x12'\n" +
 	"\x0foldest_sequence\x18\x05 \x01(\x04R\x0eoldestSequence\x12&\n" +
-	"\x0fperiod_clock_ms\x18\x06 \x01(\x03R\rperiodClockMs\"\xe6\x01\n" +
+	"\x0fperiod_clock_ms\x18\x06 \x01(\x03R\rperiodClockMs\"\x92\x02\n" +
 	"\fRecentChange\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vmodified_ms\x18\x02 \x01(\x03R\n" +
@@ -3898,7 +3922,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\foperation_ms\x18\x03 \x01(\x03R\voperationMs\x12\x1b\n" +
 	"\tmarker_ms\x18\x04 \x01(\x03R\bmarkerMs\x12#\n" +
 	"\rconnection_id\x18\x05 \x01(\x06R\fconnectionId\x124\n" +
-	"\x16preceding_operation_ms\x18\x06 \x01(\x03R\x14precedingOperationMs\"\x84\x01\n" +
+	"\x16preceding_operation_ms\x18\x06 \x01(\x03R\x14precedingOperationMs\x12*\n" +
+	"\x11purged_version_id\x18\a \x01(\x06R\x0fpurgedVersionId\"\x84\x01\n" +
 	"\rNameCondition\x12\x1b\n" +
 	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x12\x1d\n" +
 	"\n" +
@@ -3915,7 +3940,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\aremoved\x18\x01 \x03(\v2\x1c.holdfast.wire.FileReferenceR\aremoved\x12:\n" +
 	"\tconfirmed\x18\x02 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tconfirmed\x12:\n" +
 	"\tforgotten\x18\x03 \x03(\v2\x1c.holdfast.wire.FileReferenceR\tforgotten\x12(\n" +
-	"\x0flists_remaining\x18\xbc\x05 \x01(\bR\x0elistsRemaining\"\xe8\f\n" +
+	"\x0flists_remaining\x18\xbc\x05 \x01(\bR\x0elistsRemaining\"\x86\r\n" +
 	"\n" +
 	"NameResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .holdfast.wire.NameResult.StatusR\x06status\x123\n" +
@@ -3948,7 +3973,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x0freleased_shares\x18\x8a\x04 \x03(\v2\x1c.holdfast.wire.FileReferenceR\x0ereleasedShares\x12\x1e\n" +
 	"\n" +
 	"charge_ids\x18\x8b\x04 \x03(\fR\tchargeIds\x12S\n" +
-	"\x15referenced_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x14referencedGeneration\"\xea\x03\n" +
+	"\x15referenced_generation\x18\xf8\x05 \x01(\v2\x1d.holdfast.wire.FileGenerationR\x14referencedGeneration\"\x88\x04\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16STATUS_BUCKET_INACTIVE\x10\x01\x12\x1b\n" +
@@ -3968,7 +3993,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x15STATUS_QUOTA_EXCEEDED\x10\xf5\x03\x12\x1a\n" +
 	"\x15STATUS_CREDIT_CHANGED\x10\x88\x04\x12\x19\n" +
 	"\x14STATUS_SHARE_ABORTED\x10\x89\x04\x12\x19\n" +
-	"\x14STATUS_CHARGE_LOCKED\x10\x8a\x04\x12\x1d\n" +
+	"\x14STATUS_CHARGE_LOCKED\x10\x8a\x04\x12\x1c\n" +
+	"\x17STATUS_VERSION_NOT_HELD\x10\x8b\x04\x12\x1d\n" +
 	"\x18STATUS_REFERENCE_ABORTED\x10\xbc\x05B\x16\n" +
 	"\x14_unpurged_version_idJ\x04\b(\x10)\"j\n" +
 	"\x12FindRequestRequest\x12\x14\n" +
@@ -4154,26 +4180,27 @@ var file_wire_names_proto_depIdxs = []int32{
 	49, // 44: holdfast.wire.ChangeName.restored:type_name -> holdfast.wire.RestoredVersion
 	50, // 45: holdfast.wire.ChangeName.pending_move:type_name -> holdfast.wire.PendingMove
 	39, // 46: holdfast.wire.ChangeName.share:type_name -> holdfast.wire.ChargeShare
-	12, // 47: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
-	12, // 48: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
-	12, // 49: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
-	12, // 50: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
-	3,  // 51: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
-	4,  // 52: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
-	12, // 53: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
-	8,  // 54: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
-	19, // 55: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
-	39, // 56: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
-	12, // 57: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
-	51, // 58: holdfast.wire.NameResult.referenced_generation:type_name -> holdfast.wire.FileGeneration
-	13, // 59: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
-	35, // 60: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
-	22, // 61: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	12, // 47: holdfast.wire.ChangeName.held:type_name -> holdfast.wire.FileReference
+	12, // 48: holdfast.wire.AbortReferences.references:type_name -> holdfast.wire.FileReference
+	12, // 49: holdfast.wire.SettleReferences.removed:type_name -> holdfast.wire.FileReference
+	12, // 50: holdfast.wire.SettleReferences.confirmed:type_name -> holdfast.wire.FileReference
+	12, // 51: holdfast.wire.SettleReferences.forgotten:type_name -> holdfast.wire.FileReference
+	3,  // 52: holdfast.wire.NameResult.status:type_name -> holdfast.wire.NameResult.Status
+	4,  // 53: holdfast.wire.NameResult.bucket:type_name -> holdfast.wire.BucketRecord
+	12, // 54: holdfast.wire.NameResult.references:type_name -> holdfast.wire.FileReference
+	8,  // 55: holdfast.wire.NameResult.object:type_name -> holdfast.wire.ObjectRecord
+	19, // 56: holdfast.wire.NameResult.cutoffs:type_name -> holdfast.wire.SweepCutoffs
+	39, // 57: holdfast.wire.NameResult.share:type_name -> holdfast.wire.ChargeShare
+	12, // 58: holdfast.wire.NameResult.released_shares:type_name -> holdfast.wire.FileReference
+	51, // 59: holdfast.wire.NameResult.referenced_generation:type_name -> holdfast.wire.FileGeneration
+	13, // 60: holdfast.wire.ApplyNameRequest.command:type_name -> holdfast.wire.NameCommand
+	35, // 61: holdfast.wire.GetNamesResponse.cursor:type_name -> holdfast.wire.NameCursor
+	22, // 62: holdfast.wire.GetNamesResponse.leader_time:type_name -> holdfast.wire.LeaderTime
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_wire_names_proto_init() }

@@ -809,9 +809,10 @@ type InspectDeleteRequest struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	FileId []byte                 `protobuf:"bytes,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
 	// As in DeleteFileRequest.
-	RequestKey    []byte `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestKey      []byte `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	ListsReferences bool   `protobuf:"varint,4,opt,name=lists_references,json=listsReferences,proto3" json:"lists_references,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InspectDeleteRequest) Reset() {
@@ -865,6 +866,13 @@ func (x *InspectDeleteRequest) GetRequestKey() []byte {
 	return nil
 }
 
+func (x *InspectDeleteRequest) GetListsReferences() bool {
+	if x != nil {
+		return x.ListsReferences
+	}
+	return false
+}
+
 type InspectDeleteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The references of names, retained versions and parts.
@@ -879,8 +887,10 @@ type InspectDeleteResponse struct {
 	HasLoss bool `protobuf:"varint,760,opt,name=has_loss,json=hasLoss,proto3" json:"has_loss,omitempty"`
 	// A bounded number of the file's references from before that loss.
 	ReferencesBeforeLoss [][]byte `protobuf:"bytes,761,rep,name=references_before_loss,json=referencesBeforeLoss,proto3" json:"references_before_loss,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With lists_references, a bounded number of the file's references.
+	References    [][]byte `protobuf:"bytes,762,rep,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectDeleteResponse) Reset() {
@@ -962,6 +972,13 @@ func (x *InspectDeleteResponse) GetReferencesBeforeLoss() [][]byte {
 	return nil
 }
 
+func (x *InspectDeleteResponse) GetReferences() [][]byte {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 var File_wire_versions_proto protoreflect.FileDescriptor
 
 const file_wire_versions_proto_rawDesc = "" +
@@ -1037,12 +1054,13 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\rPurgeVersions\x126\n" +
 	"\bversions\x18\x01 \x03(\v2\x1a.holdfast.wire.VersionNameR\bversions\"+\n" +
 	"\x0eExpireVersions\x12\x19\n" +
-	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\"f\n" +
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\"\x91\x01\n" +
 	"\x14InspectDeleteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
-	"requestKey\"\x9e\x02\n" +
+	"requestKey\x12)\n" +
+	"\x10lists_references\x18\x04 \x01(\bR\x0flistsReferences\"\xbf\x02\n" +
 	"\x15InspectDeleteResponse\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vis_repeated\x18\x02 \x01(\bR\n" +
@@ -1053,7 +1071,10 @@ const file_wire_versions_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11reference_version\x18\x05 \x01(\x04R\x10referenceVersion\x12\x1a\n" +
 	"\bhas_loss\x18\xf8\x05 \x01(\bR\ahasLoss\x125\n" +
-	"\x16references_before_loss\x18\xf9\x05 \x03(\fR\x14referencesBeforeLossB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x16references_before_loss\x18\xf9\x05 \x03(\fR\x14referencesBeforeLoss\x12\x1f\n" +
+	"\n" +
+	"references\x18\xfa\x05 \x03(\fR\n" +
+	"referencesB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_versions_proto_rawDescOnce sync.Once
