@@ -16,3 +16,19 @@ The request has one version for `Holdfast-Replaces`, so it gets no second 428 af
 
 **Cost.** One more commit, and the versions' references in the gateway's memory. Two more commits for S3's removal of a key's latest entry. A delete that fails with 503 may have purged some versions, and defers undeletes of
 that content for a minute; its retry decides again, so it gets 409 if the content has a name by then. Below catalog version 5, the delete of a file with versions gets 503.
+
+## Three further races
+
+A model tester then broke that fix three times on real processes, each without a fault.
+
+| Race | Result | Cause | Fix |
+| --- | --- | --- | --- |
+| S3 removes two versions, which uncovers a third. | 409 after the purge of versions and of the hash reference, in 10 of 22 races | The gateway held the version that was the latest retained one when it read. | The change names its hold. The shard refuses to uncover another file's version, or one whose hold was aborted, and the gateway holds again. |
+| Two attempts of one request run beside the delete of the last name. | Both got 409 and the file was gone, in 7 of 153 | One recorded its refusal after the other's decision. | While a delete is begun, another gets 503 instead of 409, which is not recorded. |
+| An upload that is then refused runs beside an undelete. | 204 and the content stayed, in 6 of 2,351 | The upload's commit ended the deferral. | Only the delete's end, or its minute, ends the deferral. The upload is noted, and the delete aborts it unless it has a name. |
+
+So between a decision and its end, no version gains a name and no refusal is recorded. The tester's three scripts then had no wrong result in 169, 341 and 505 races.
+`TestRemovalOfTwoVersionsRestoresNoContentOfBegunDelete`, `TestRemovalUncoversOnlyHeldVersion` and `TestBegunDeleteDefersReferencesAndYieldsToUpload` fail without the fixes.
+
+The 503 follows the command's deadline, and so takes 5.5 s; 10 of the 341 races had one. After a gateway's crash in a delete, copies of that content wait out the minute even if it was uploaded again.
+A gateway of the fourth release names no hold. A delete that is retried after that minute can still get 409 although it has purged versions.

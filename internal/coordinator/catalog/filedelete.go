@@ -23,25 +23,32 @@ func (t *shardTransaction) beginFileDelete(command *wire.BeginFileDelete) *wire.
 		file.VolumeId != command.VolumeId || file.Generation != command.Generation || file.ReferenceVersion != command.ReferenceVersion {
 		return &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED}
 	}
-	file.HasHashReference, file.DeleteBegunMs = false, command.OperationMs
+	file.HasHashReference, file.DeleteBegunMs, file.IsUploadedAfterDelete = false, command.OperationMs, false
 	t.write(makeFileKey(command.FileId), file)
 	return &wire.NameResult{}
 }
 
-// isDeferredByDelete reports whether reference must wait, because it could restore a version that a delete is purging.
-func isDeferredByDelete(file *catalogpb.FileRecord, reference []byte) bool {
-	return file.DeleteBegunMs != 0 && time.UnixMilli(wire.GetReferenceTime(reference)).Sub(time.UnixMilli(file.DeleteBegunMs)).Abs() < maxDeferralTime
+// isDeferredByDelete reports whether a command from timeMs must wait for the end of a delete that is purging the file's versions. Until then
+// a new reference could restore one of them, and a refusal could be recorded for the request that destroys them. No upload ends that wait.
+func isDeferredByDelete(file *catalogpb.FileRecord, timeMs int64) bool {
+	return file.DeleteBegunMs != 0 && time.UnixMilli(timeMs).Sub(time.UnixMilli(file.DeleteBegunMs)).Abs() < maxDeferralTime
 }
 
 // removeOrEndDelete is removeReference for a command that may end a wire.BeginFileDelete, and is then never refused for names.
 func (t *shardTransaction) removeOrEndDelete(command *catalogpb.RemoveReference) Result {
-	if !command.IsBegun || !t.hasCatalogVersion5() {
+	if len(command.Reference) > 0 || !t.hasCatalogVersion5() {
 		return t.removeReference(command)
 	}
 	switch file := t.readFile(command.FileId); {
 	case file.State != catalogpb.FileRecord_STATE_COMMITTED:
-	case file.DeleteBegunMs == 0:
+	case !command.IsBegun:
+		if file.NameReferenceCount > 0 && isDeferredByDelete(file, command.OperationMs) {
+			return reject(link.CodeUnavailable, "a delete by hash is purging the file's versions")
+		}
+	case file.DeleteBegunMs == 0 || file.IsUploadedAfterDelete:
 		// The upload follows the delete.
+		file.DeleteBegunMs, file.IsUploadedAfterDelete = 0, false
+		t.write(makeFileKey(command.FileId), file)
 		return Result{Name: &wire.NameResult{IsRepeated: true}}
 	case file.NameReferenceCount > 0:
 		return reject(link.CodeUnavailable, "the file still has %d references after the purge of its versions", file.NameReferenceCount)

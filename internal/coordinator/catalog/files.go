@@ -238,11 +238,14 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	if created {
 		t.attachDanglingReferences(command.FileId, file)
 	}
-	file.DeleteBegunMs = 0
+	if created {
+		file.DeleteBegunMs, file.IsUploadedAfterDelete = 0, false
+	}
 	t.markAcknowledged(file)
 	// A new file needs a reference, or nothing would ever delete it.
 	if created || !t.isReferenceRemoved(command.Reference) {
 		t.writeReference(command.FileId, file, command.Reference)
+		file.IsUploadedAfterDelete = file.DeleteBegunMs != 0
 	}
 	t.write(makeFileKey(command.FileId), file)
 	return Result{File: file, Changed: created && replaced == nil}

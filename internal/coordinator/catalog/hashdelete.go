@@ -25,7 +25,7 @@ func (t *shardTransaction) recordClientDelete(command *catalogpb.RemoveReference
 	switch history, key := t.meta.History, makeIDKey(prefixHashDelete, command.FileId); {
 	case history == nil:
 		file.DeletedEpoch = t.meta.Epoch
-	case len(command.Reference) > 0 && file.DeleteBegunMs == 0:
+	case len(command.Reference) > 0 && (file.DeleteBegunMs == 0 || file.IsUploadedAfterDelete):
 	case history.RollbackTimeMs != 0 && t.hasCatalogVersion3():
 		t.write(key, &catalogpb.HashDeleteRecord{RollbackTimeMs: history.RollbackTimeMs, TermId: history.TermId, GenerationBase: t.meta.GenerationBase})
 	case history.MayLackFiles:

@@ -55,7 +55,7 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 			result.Status = wire.NameResult_STATUS_NO_FILE
 		case isNewReference && t.isReferenceRemoved(reference):
 			result.Status = wire.NameResult_STATUS_EXPIRED
-		case isDeferredByDelete(file, reference):
+		case isDeferredByDelete(file, wire.GetReferenceTime(reference)):
 			result.Status = wire.NameResult_STATUS_FILE_DELETING
 		default:
 			t.addReference(fileID, file, reference)

@@ -66,11 +66,24 @@ func TestBegunDeleteDefersReferencesAndYieldsToUpload(t *testing.T) {
 	if err := shard.execute(end).Err; link.GetCode(err) != link.CodeUnavailable {
 		t.Fatalf("the end of a delete whose file has references returned %v; expected an unknown outcome", err)
 	}
+	// Another attempt of the request saw a name before the decision.
+	end.RequestKey = []byte("request")
+	expectDeferral := func() {
+		t.Helper()
+		expectStatus(wire.NameResult_STATUS_FILE_DELETING, newReference(time.Second))
+		if err := shard.execute(&catalogpb.RemoveReference{FileId: fileID, RequestKey: end.RequestKey, OperationMs: shard.now.UnixMilli()}).Err; link.GetCode(err) != link.CodeUnavailable {
+			t.Fatalf("a delete during the purge returned %v; expected an unknown outcome", err)
+		}
+	}
+	expectDeferral()
+	shard.upload(fileID, 1, "name")
+	expectDeferral()
 	shard.upload(fileID, 1, "")
-	expectStatus(wire.NameResult_STATUS_OK, newReference(time.Second))
+	expectDeferral()
 	if requireSuccess(t, shard.execute(end).Err); !readFile().HasHashReference {
 		t.Error("the delete has undone a later upload")
 	}
+	expectStatus(wire.NameResult_STATUS_OK, newReference(time.Second))
 }
 
 // changeAt commits newVersionedChange at a Unix time, which also dates its object.

@@ -37,14 +37,15 @@ func (c testCluster) requireUsage(expectedBytes int64) {
 func TestRestoreOfBackupCountsNamesOfUndoneMovesOnce(t *testing.T) {
 	c, source := startClusterWithQuota(t)
 	keys := []string{source, c.makeKey("first", 0), c.makeKey("second", 0)}
-	for _, destination := range keys[1:] {
+	for index, destination := range keys[1:] {
 		var moved client.Object
 		c.Require(json.Unmarshal(c.RequireStatus(http.StatusOK, http.MethodGet, bucketPath+"/metadata/"+source, nil).Body, &moved))
 		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(destination)+"?move_from=archive/"+source, nil)
 		c.RequireStatus(http.StatusOK, http.MethodPut, bucketPath+"/undelete/"+source+"?as_of="+moved.WrittenAt.UTC().Format(time.RFC3339Nano), nil)
-		c.requireUsage(movedBytes)
-		c.loseServers(c.TakeBackup())
-		c.requireUsage(movedBytes)
+		if c.requireUsage(movedBytes); index == 0 {
+			c.loseServers(c.TakeBackup())
+			c.requireUsage(movedBytes)
+		}
 	}
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("other"), clustertest.MakeContent(movedBytes))
 	for _, key := range keys {

@@ -256,6 +256,9 @@ func (d *fileDelete) purgeVersions(ctx context.Context) error {
 	if err == nil {
 		_, err = d.inspectUsedReferences(ctx) // Another command may have ended a version first.
 	}
+	if err == nil {
+		err = d.abortWrites(ctx) // An upload without a name may yet be refused, so it must not keep the file.
+	}
 	return err
 }
 

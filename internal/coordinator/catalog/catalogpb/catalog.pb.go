@@ -620,10 +620,12 @@ type FileRecord struct {
 	Acknowledgement uint64 `protobuf:"varint,60,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
 	// The volume and generation of the last upload that was to replace this committed generation. It needs catalog version 3.
 	Replacement *FileRecord `protobuf:"bytes,70,opt,name=replacement,proto3" json:"replacement,omitempty"`
-	// The operation_ms of an unfinished holdfast.wire.BeginFileDelete that no upload has followed, or zero.
+	// The operation_ms of an unfinished holdfast.wire.BeginFileDelete, or zero.
 	DeleteBegunMs int64 `protobuf:"varint,500,opt,name=delete_begun_ms,json=deleteBegunMs,proto3" json:"delete_begun_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An upload has added a reference since that delete began, so the delete ends only the file's earlier versions.
+	IsUploadedAfterDelete bool `protobuf:"varint,501,opt,name=is_uploaded_after_delete,json=isUploadedAfterDelete,proto3" json:"is_uploaded_after_delete,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FileRecord) Reset() {
@@ -738,6 +740,13 @@ func (x *FileRecord) GetDeleteBegunMs() int64 {
 		return x.DeleteBegunMs
 	}
 	return 0
+}
+
+func (x *FileRecord) GetIsUploadedAfterDelete() bool {
+	if x != nil {
+		return x.IsUploadedAfterDelete
+	}
+	return false
 }
 
 type VolumeRecord struct {
@@ -2820,7 +2829,7 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x10HashDeleteRecord\x12(\n" +
 	"\x10rollback_time_ms\x18\x01 \x01(\x03R\x0erollbackTimeMs\x12\x17\n" +
 	"\aterm_id\x18\x02 \x01(\x06R\x06termId\x12'\n" +
-	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xf1\x04\n" +
+	"\x0fgeneration_base\x18\x04 \x01(\x04R\x0egenerationBase\"\xab\x05\n" +
 	"\n" +
 	"FileRecord\x128\n" +
 	"\x05state\x18\x01 \x01(\x0e2\".holdfast.catalog.FileRecord.StateR\x05state\x12\x1b\n" +
@@ -2837,7 +2846,8 @@ const file_catalog_catalog_proto_rawDesc = "" +
 	"\x11is_reacknowledged\x18+ \x01(\bR\x10isReacknowledged\x12(\n" +
 	"\x0facknowledgement\x18< \x01(\x04R\x0facknowledgement\x12>\n" +
 	"\vreplacement\x18F \x01(\v2\x1c.holdfast.catalog.FileRecordR\vreplacement\x12'\n" +
-	"\x0fdelete_begun_ms\x18\xf4\x03 \x01(\x03R\rdeleteBegunMs\"Y\n" +
+	"\x0fdelete_begun_ms\x18\xf4\x03 \x01(\x03R\rdeleteBegunMs\x128\n" +
+	"\x18is_uploaded_after_delete\x18\xf5\x03 \x01(\bR\x15isUploadedAfterDelete\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
