@@ -298,15 +298,18 @@ func IsDeletedInSilence(reader pebble.Reader, fileID []byte, silentSinceMs int64
 	return false, nil
 }
 
+// recordOperationTime raises the OperationMs of key's record.
+func (l *changeLog) recordOperationTime(key []byte, operationMs int64) {
+	record, hash := l.readRecentChange(key), sha256.Sum256(key)
+	record.OperationMs = max(record.OperationMs, operationMs)
+	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
+}
+
 // recordHashDelete stores the time that IsDeletedInSilence reads. The file may be absent, with its upload still in a gateway.
 func (l *changeLog) recordHashDelete(command *catalogpb.RemoveReference) {
-	if command.OperationMs == 0 {
-		return
+	if command.OperationMs != 0 {
+		l.recordOperationTime(makeFileKey(command.FileId), command.OperationMs)
 	}
-	key := makeFileKey(command.FileId)
-	record, hash := l.readRecentChange(key), sha256.Sum256(key)
-	record.OperationMs = max(record.OperationMs, command.OperationMs)
-	l.t.write(makePeriodKey(prefixRecentChange, l.state.Period, hash[:]), record)
 }
 
 // commitUploadOnce keeps a further attempt of an upload, or one whose client is silent, from undoing a delete.
@@ -352,6 +355,10 @@ func (t *shardTransaction) removeReferenceOnce(command *catalogpb.RemoveReferenc
 		log.recordRequest(command.RequestKey, &wire.NameResult{})
 		log.recordHashDelete(command)
 	case link.CodeConflict:
+		// The purge can have ended the file, and an upload have stored it again.
+		if isWithinDeferral(log.readRecentChange(makeDecisionKey(command.RequestKey)).OperationMs, command.OperationMs) {
+			return reject(link.CodeUnavailable, "another attempt of the request has begun the delete")
+		}
 		log.recordRequest(command.RequestKey, &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED})
 	}
 	return result

@@ -15,7 +15,8 @@ import (
 const maxDeferralTime = time.Minute
 
 func (t *shardTransaction) beginFileDelete(command *wire.BeginFileDelete) *wire.NameResult {
-	if first := t.openChangeLog(true).findRequest(command.RequestKey); first != nil {
+	log := t.openChangeLog(true)
+	if first := log.findRequest(command.RequestKey); first != nil {
 		return first
 	}
 	file := t.readFile(command.FileId)
@@ -24,14 +25,24 @@ func (t *shardTransaction) beginFileDelete(command *wire.BeginFileDelete) *wire.
 		return &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED}
 	}
 	file.HasHashReference, file.DeleteBegunMs, file.IsUploadedAfterDelete = false, command.OperationMs, false
-	t.write(makeFileKey(command.FileId), file)
+	if t.write(makeFileKey(command.FileId), file); len(command.RequestKey) > 0 {
+		log.recordOperationTime(makeDecisionKey(command.RequestKey), command.OperationMs)
+	}
 	return &wire.NameResult{}
+}
+
+// makeDecisionKey returns the key under which the change log has the time of a request's wire.BeginFileDelete.
+func makeDecisionKey(requestKey []byte) []byte { return makeIDKey(prefixRequest, requestKey) }
+
+// isWithinDeferral takes a begunMs of zero for no delete.
+func isWithinDeferral(begunMs, timeMs int64) bool {
+	return begunMs != 0 && time.UnixMilli(timeMs).Sub(time.UnixMilli(begunMs)).Abs() < maxDeferralTime
 }
 
 // isDeferredByDelete reports whether a command from timeMs must wait for the end of a delete that is purging the file's versions. Until then
 // a new reference could restore one of them, and a refusal could be recorded for the request that destroys them. No upload ends that wait.
 func isDeferredByDelete(file *catalogpb.FileRecord, timeMs int64) bool {
-	return file.DeleteBegunMs != 0 && time.UnixMilli(timeMs).Sub(time.UnixMilli(file.DeleteBegunMs)).Abs() < maxDeferralTime
+	return isWithinDeferral(file.DeleteBegunMs, timeMs)
 }
 
 // removeOrEndDelete is removeReference for a command that may end a wire.BeginFileDelete, and is then never refused for names.

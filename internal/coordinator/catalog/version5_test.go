@@ -86,6 +86,34 @@ func TestBegunDeleteDefersReferencesAndYieldsToUpload(t *testing.T) {
 	expectStatus(wire.NameResult_STATUS_OK, newReference(time.Second))
 }
 
+func TestBegunDeleteIsNotRefusedForLaterUploadOfItsFile(t *testing.T) {
+	shard, fileID, requestKey := openVersion5Shard(t), makeFileID(1), []byte("request")
+	shard.upload(fileID, 1, "version")
+	file, err := ReadFile(shard.db, fileID)
+	requireSuccess(t, err)
+	shard.execute(&wire.NameCommand{Command: &wire.NameCommand_BeginFileDelete{BeginFileDelete: &wire.BeginFileDelete{
+		FileId: fileID, VolumeId: file.VolumeId, Generation: file.Generation, ReferenceVersion: file.ReferenceVersion, OperationMs: shard.now.UnixMilli(), RequestKey: requestKey,
+	}}})
+	if shard.execute(&catalogpb.RemoveReference{FileId: fileID, Reference: []byte("version")}); shard.isCommitted(1) {
+		t.Fatal("the file has outlasted its last version")
+	}
+	shard.upload(fileID, 1, "name")
+	for _, test := range []struct {
+		command  *catalogpb.RemoveReference
+		expected link.Code
+	}{
+		{&catalogpb.RemoveReference{RequestKey: []byte("other")}, link.CodeConflict},
+		{&catalogpb.RemoveReference{RequestKey: requestKey}, link.CodeUnavailable},
+		{&catalogpb.RemoveReference{RequestKey: requestKey, IsBegun: true}, link.CodeOK},
+		{&catalogpb.RemoveReference{RequestKey: requestKey}, link.CodeOK},
+	} {
+		test.command.FileId, test.command.OperationMs = fileID, shard.now.UnixMilli()
+		if err := shard.execute(test.command).Err; link.GetCode(err) != test.expected || !shard.isCommitted(1) {
+			t.Errorf("{%v} returned %v; expected %v, and the later upload to stay", test.command, err, test.expected)
+		}
+	}
+}
+
 // changeAt commits newVersionedChange at a Unix time, which also dates its object.
 func (s *fencedShard) changeAt(timeMs int64, contentNumber int, edit func(*wire.ChangeName)) *wire.NameResult {
 	change := newVersionedChange("key", contentNumber, 1000, 0)
