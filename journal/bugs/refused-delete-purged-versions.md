@@ -29,7 +29,7 @@ A model tester then broke that fix three times on real processes, each without a
 
 So between a decision and its end, no version gains a name and no refusal is recorded. The tester's three scripts then had no wrong result in 169, 341 and 505 races.
 The tester's fuzzer still had one in 864: all attempts got 409, beside a refused upload that, by the code, had stored the purged file again. So the shard also records the decision's time under its request key, and does not refuse that request for a minute
-(`TestBegunDeleteIsNotRefusedForLaterUploadOfItsFile`).
+(`TestBegunDeleteIsNotRefusedForLaterUploadOfItsFile`). It then had no wrong result in 1,590 races.
 `TestRemovalOfTwoVersionsRestoresNoContentOfBegunDelete`, `TestRemovalUncoversOnlyHeldVersion` and `TestBegunDeleteDefersReferencesAndYieldsToUpload` fail without the fixes.
 
 The 503 follows the command's deadline, and so takes 5.5 s; 10 of the 341 races had one. After a gateway's crash in a delete, copies of that content wait out the minute even if it was uploaded again.

@@ -124,7 +124,8 @@ func (t *shardTransaction) uncoversUnheldVersion(change *wire.ChangeName, curren
 // uncoverVersion gives a key without an object the state of its latest retained version.
 func (t *shardTransaction) uncoverVersion(change *wire.ChangeName, log *changeLog) {
 	switch version := t.findVersion(change.Bucket, change.Key, math.MaxUint64); {
-	case version == nil || log.isPurged(change, version.VersionId):
+	case version == nil:
+	case log.isPurged(change, version.VersionId):
 	case len(version.Retention.DeleteMarkers) == 0:
 		name := &wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: version.VersionId}
 		if t.dropVersion(name, version); t.hasCatalogVersion5() {
