@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"io/fs"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -114,6 +115,64 @@ func TestS3CommandLineClients(t *testing.T) {
 				t.Errorf("the deleted bucket is listed: %s", listing)
 			}
 		})
+	}
+}
+
+// findManualCommands returns the shell block of docs/applications.md that has marker.
+func findManualCommands(t *testing.T, marker string) string {
+	for _, block := range strings.Split(string(mustSucceed(fs.ReadFile(repository, "docs/applications.md"))(t)), "```") {
+		if commands, isShell := strings.CutPrefix(block, "sh\n"); isShell && strings.Contains(commands, marker) {
+			return commands
+		}
+	}
+	t.Fatalf("no shell block of docs/applications.md has %q", marker)
+	return ""
+}
+
+func TestManualMigrationCopiesOrNamesEveryKey(t *testing.T) {
+	requirePrograms(t, "aws", "rclone", "diff")
+	c, home := startS3Cluster(t, nil), t.TempDir()
+	endpoint, profiles := c.access.Endpoints[0], ""
+	environment := []string{
+		"HOME=" + home, "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=" + clustertest.S3Region,
+		"AWS_SHARED_CREDENTIALS_FILE=" + filepath.Join(home, "credentials"), "SOURCE_ENDPOINT=" + endpoint, "S3_ENDPOINT=" + endpoint,
+	}
+	for _, side := range []string{"source", "holdfast"} {
+		profiles += fmt.Sprintf("[%s]\naws_access_key_id=%s\naws_secret_access_key=%s\n", side, c.access.AccessKey, c.access.SecretKey)
+		for _, setting := range []string{
+			"TYPE=s3", "PROVIDER=Other", "REGION=" + clustertest.S3Region, "ENDPOINT=" + endpoint,
+			"ACCESS_KEY_ID=" + c.access.AccessKey, "SECRET_ACCESS_KEY=" + c.access.SecretKey,
+		} {
+			environment = append(environment, "RCLONE_CONFIG_"+strings.ToUpper(side)+"_"+setting)
+		}
+	}
+	c.Require(os.WriteFile(filepath.Join(home, "credentials"), []byte(profiles), 0o600))
+	// One cluster is both sides, so the source gets another bucket.
+	runCommands := func(marker, ending string) string {
+		commands := strings.Replace(strings.ReplaceAll(findManualCommands(t, marker), "source:photos", "source:"+*s3Bucket), "--bucket photos", "--bucket "+*s3Bucket, 1)
+		return string(runProgram(t, environment, "sh", "-ec", "cd\n"+strings.TrimSpace(commands)+ending))
+	}
+	const printFailure = ` || echo "exit code $?"`
+
+	c.putObject("empty/", "application/x-directory", nil)
+	for _, key := range []string{"plain.jpg", "caf\u00e9/pc.jpg", "cafe\u0301/mac.jpg"} {
+		c.putObject(key, "image/jpeg", []byte(key))
+	}
+	runCommands("source:photos", "")
+	if output := runCommands("source.json", printFailure); output != "" {
+		t.Errorf("the comparison printed %q after the copy of ordinary keys; expected nothing", output)
+	}
+
+	unusualKeys := []string{"1998//a.jpg", "/uploads/b.jpg", "./c.jpg"}
+	for _, key := range unusualKeys {
+		c.putObject(key, "image/jpeg", []byte(key))
+	}
+	// The copy is not repeated, so these keys are missing with any version of rclone.
+	output := runCommands("source.json", printFailure)
+	for _, expected := range append(unusualKeys, "exit code 1") {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the comparison printed %q; expected it to have %q", output, expected)
+		}
 	}
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** The commands keep both normalizations, and the manual then compares the two listings with the aws CLI.
 
-**Test.** None in CI. The manual's commands ran on a cluster with rclone 1.60.1: both spellings were copied, and the comparison named all three other keys and exited with 1.
+**Test.** `TestManualMigrationCopiesOrNamesEveryKey` runs the manual's own commands. Both spellings must be copied, and the comparison must name all three other keys and exit with 1.
 
 **Cost.** One more listing of each side.
