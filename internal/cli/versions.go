@@ -60,7 +60,7 @@ func findDeletedKey(ctx context.Context, archive *client.Client, name client.Nam
 // checkNameExists tells a mistyped name from one that only has no versions.
 func checkNameExists(ctx context.Context, archive *client.Client, name client.Name) error {
 	if !isPrefix(name) {
-		if _, err := archive.StatObject(ctx, name); !errors.Is(err, client.ErrNotFound) {
+		if _, err := findListedObject(ctx, archive, name); !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
 	}

@@ -25,9 +25,10 @@ func TestAuditTokenRunsFsckWithoutClusterFile(t *testing.T) {
 	c.putObject("gifts/smith/photo", file.Content)
 	holders := c.WaitForHolders(file, "online", 4)
 	c.RequireCommand(cliutil.ExitDenied, "fsck")
-	for _, command := range []string{"status", "du", "ls -r gifts", "ls gifts/smith", "takedown --list", "fsck --names"} {
+	for _, command := range []string{"status", "du", "ls -r gifts", "ls gifts/smith", "versions gifts/smith", "versions gifts/smith/photo", "ls --deleted gifts/smith", "takedown --list", "fsck --names"} {
 		c.RequireCommand(cliutil.ExitSuccess, append(strings.Fields(command), "--token", token)...)
 	}
+	c.RequireCommand(cliutil.ExitNotFound, "versions", "gifts/jones", "--token", token)
 	c.RequireCommand(cliutil.ExitNotFound, "fsck", "--prefix", "gifts/jones", "--token", token)
 	c.RequireCommand(cliutil.ExitUsage, "fsck", "--token", token, "--cluster-file", c.Manifest().ClusterFile)
 	for _, body := range []string{`{"sample": 2}`, `{"limit": -1}`, `{"names": true, "prefix": "gifts"}`, `{"repair": true}`} {
