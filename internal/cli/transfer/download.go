@@ -25,6 +25,8 @@ type outputTree struct {
 	root *os.Root
 	// directories has the result of creating each recent directory. Only planning uses it.
 	directories map[string]error
+	// partials has those of the directories that existed. It does not change after planning.
+	partials privatePartials
 	// commitMutex makes the check of a final name and the rename to it one step.
 	commitMutex sync.Mutex
 }
@@ -50,7 +52,8 @@ func foldPath(path string) string {
 func (b *Batch) PlanDownload(root *os.Root, prefix string, objects iter.Seq2[client.Object, error]) (plan Plan, err error) {
 	b.isRepeatable = true
 	// A key of files is a folded path and the path, with a NUL between them, so the members of an aliasGroup are adjacent.
-	tree, files := &outputTree{root: root, directories: map[string]error{}}, b.newTable()
+	tree, files := &outputTree{root: root, directories: map[string]error{}, partials: privatePartials{}}, b.newTable()
+	tree.partials.scanDirectory(root, ".")
 	for object, err := range objects {
 		if err != nil {
 			return plan, err
@@ -90,6 +93,7 @@ func (b *Batch) makeDownloadTask(tree *outputTree, group *aliasGroup, path strin
 		isUnchanged, err := b.downloadIntoTree(ctx, tree, group.paths, path, object, onProgress)
 		if err == nil {
 			group.paths = append(group.paths, path)
+			tree.partials.removeRedundant(tree.root, path, object.File)
 		}
 		return isUnchanged, err
 	}}
@@ -122,6 +126,8 @@ func (t *outputTree) createDirectory(path string) error {
 			var info fs.FileInfo
 			if info, err = t.root.Lstat(path); err == nil && !info.IsDir() {
 				err = newConflictError("%s is a file or symbolic link; expected a directory", fsutil.JoinPath(t.root.Name(), path))
+			} else if err == nil {
+				t.partials.scanDirectory(t.root, path)
 			}
 		}
 	}
@@ -187,6 +193,13 @@ func (b *Batch) DownloadFile(ctx context.Context, object client.Object, path str
 		return false, fmt.Errorf("write %s: %w", path, err)
 	}
 	defer root.Close()
+	partials := privatePartials{}
+	partials.scanDirectory(root, ".")
+	defer func() {
+		if err == nil {
+			partials.removeRedundant(root, baseName, object.File)
+		}
+	}()
 	return b.RunOne(ctx, Task{path, object.Size, func(ctx context.Context, onProgress func(int64)) (bool, error) {
 		existing, err := root.Stat(baseName)
 		if err == nil {

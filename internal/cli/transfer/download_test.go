@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,6 +36,47 @@ func TestDownloadRenamesOnlyTheFileThatItVerified(t *testing.T) {
 		_, err := batch.DownloadFile(t.Context(), object, path)
 		if content, readErr := os.ReadFile(path); !errors.Is(err, client.ErrConflict) || !errors.Is(readErr, os.ErrNotExist) {
 			t.Errorf("the download returned %v, and the output has %q; expected a conflict and no output", err, content)
+		}
+	}
+}
+
+func TestRerunRemovesPrivatePartialFilesOfItsOutputs(t *testing.T) {
+	for _, key := range []string{"single", "photo", "inner/photo"} {
+		object, path := describeContent(key, "content"), filepath.FromSlash(key)
+		batch := newTestBatch(t, Options{}, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "content") })
+		root, err := os.OpenRoot(t.TempDir())
+		require(t, err)
+		defer root.Close()
+		require(t, root.Mkdir("inner", 0o700))
+		// A run ends just before its last rename. Its goroutine's deferred calls see no error, so they remove nothing.
+		var abandonedPath string
+		var killed sync.WaitGroup
+		killed.Go(func() {
+			_ = batch.writeFile(t.Context(), root, path, nil, object, func(int64) {}, func(privatePath string) error {
+				abandonedPath = privatePath
+				runtime.Goexit()
+				return nil
+			})
+		})
+		killed.Wait()
+		_, err = root.Stat(abandonedPath)
+		require(t, err)
+		otherPath, lockedPath := makePrivatePath(makePartialPath(path, describeContent(key, "other").File)), makePrivatePath(makePartialPath(path, object.File))
+		require(t, root.WriteFile(otherPath, []byte("other"), 0o600))
+		locked, _, err := openPartial(root, lockedPath, 0o600)
+		require(t, err)
+		defer locked.Close()
+
+		if key == "single" {
+			_, err = batch.DownloadFile(t.Context(), object, filepath.Join(root.Name(), path))
+		} else {
+			_, err = batch.RunOne(t.Context(), slices.Collect(planDownload(t, batch, root, object).tasks)[0])
+		}
+		require(t, err)
+		for checkedPath, isExpected := range map[string]bool{path: true, abandonedPath: false, otherPath: true, lockedPath: true} {
+			if _, err := root.Stat(checkedPath); (err == nil) != isExpected {
+				t.Errorf("key %s: the stat of %s returned %v; expected it to exist: %t", key, checkedPath, err, isExpected)
+			}
 		}
 	}
 }

@@ -36,9 +36,54 @@ func makePartialPath(path string, file client.File) string {
 	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s%x%s", partialPrefix, digest[:12], partialSuffix))
 }
 
-// makePrivatePath returns the path of a partial file beside path, which no other run uses.
-func makePrivatePath(path string) string {
-	return filepath.Join(filepath.Dir(path), partialPrefix+rand.Text()+partialSuffix)
+// makePrivatePath returns a path that no other run uses, for a result of makePartialPath. findSharedPath is its inverse.
+func makePrivatePath(sharedPath string) string {
+	return strings.TrimSuffix(sharedPath, partialSuffix) + "-" + rand.Text() + partialSuffix
+}
+
+func findSharedPath(privatePath string) (sharedPath string, isPrivate bool) {
+	directory, baseName := filepath.Split(privatePath)
+	digest, _, hasRandomPart := strings.Cut(strings.TrimPrefix(baseName, partialPrefix), "-")
+	return directory + partialPrefix + digest + partialSuffix, hasRandomPart && isPartialName(baseName)
+}
+
+// privatePartials has the private partial files that other runs have left or still use, by their shared path.
+type privatePartials map[string][]string
+
+// scanDirectory adds those of a directory. It adds none if that cannot be listed.
+func (p privatePartials) scanDirectory(root *os.Root, path string) {
+	directory, err := root.Open(path)
+	if err != nil {
+		return
+	}
+	defer directory.Close()
+	for err == nil {
+		var baseNames []string
+		baseNames, err = directory.Readdirnames(1024)
+		for _, baseName := range baseNames {
+			if !isPartialName(baseName) {
+				continue
+			}
+			privatePath := filepath.Join(path, baseName)
+			if sharedPath, isPrivate := findSharedPath(privatePath); isPrivate {
+				p[sharedPath] = append(p[sharedPath], privatePath)
+			}
+		}
+	}
+}
+
+// removeRedundant is called once path has the content of file. It keeps what a running download has locked.
+func (p privatePartials) removeRedundant(root *os.Root, path string, file client.File) {
+	for _, privatePath := range p[makePartialPath(path, file)] {
+		if info, err := root.Lstat(privatePath); err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		if partial, err := root.Open(privatePath); err == nil {
+			if isUnlocked := fsutil.TryLockFile(partial); partial.Close() == nil && isUnlocked {
+				_ = root.Remove(privatePath) // The next run tries again.
+			}
+		}
+	}
 }
 
 // errPartialInUse means that another run writes or has just finished a partial file.
@@ -86,7 +131,7 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 		partial, receivedBytes, err := openPartial(root, partialPath, mode)
 		isPrivate := errors.Is(err, errPartialInUse)
 		if isPrivate {
-			partialPath = makePrivatePath(path)
+			partialPath = makePrivatePath(makePartialPath(path, object.File))
 			partial, receivedBytes, err = openPartial(root, partialPath, mode)
 		}
 		if err != nil {
