@@ -109,12 +109,16 @@ func (r renaming) copyPrefix(ctx context.Context, run *batchRun, source client.N
 			if err == nil {
 				target.Key, err = chooseKey(object.Key)
 			}
+			keyErr := checkTarget(source, object.Name, target)
+			if errors.Is(err, transfer.ErrLookAlikeExceedsQuota) {
+				keyErr, err = err, nil
+			}
 			if err == nil && target.Key == "" && object.Size == 0 {
 				run.batch.RecordIgnored(object.String(), "marker", "a directory's marker has no counterpart at the top of a bucket, so it stays")
 				continue
 			}
 			change := client.BulkChange{Action: r.action, Key: target.Key, Source: object.String(), SourceSHA256: object.SHA256, Overwrite: run.options.Overwrite}
-			if !yield(transfer.Change{Path: change.Source, Size: object.Size, BulkChange: change, Err: checkTarget(source, object.Name, target)}, err) {
+			if !yield(transfer.Change{Path: change.Source, Size: object.Size, BulkChange: change, Err: keyErr}, err) {
 				return
 			}
 		}

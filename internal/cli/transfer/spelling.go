@@ -121,9 +121,14 @@ func (b *Batch) reportRespelling(subject string) {
 	fmt.Fprintf(b.log, "using the stored Unicode normalization for %s\n", cliutil.EscapeText(subject))
 }
 
+// ErrLookAlikeExceedsQuota is the error of a single key, which stays where it is. It is no refusal that could end the batch.
+var ErrLookAlikeExceedsQuota = newConflictError("another key of the source differs only in Unicode normalization, so the move must first copy both, " +
+	"and the bucket's quota has no room for that; run the command again, after raising the quota if nothing else has moved")
+
 // NewKeyChooser returns a function that gives a key under source its key under destination, in the spelling that is stored there.
 // At the first key that has another spelling, it lists both prefixes. For a move it then copies one key of each look-alike, because the
-// rerun after an interruption would otherwise give the remaining spelling that of the moved one.
+// rerun after an interruption would otherwise give the remaining spelling that of the moved one. If the quota refuses that copy, whole keys
+// that look alike get ErrLookAlikeExceedsQuota. Other keys move, because a rerun can only merge their directories.
 func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Name, isMove bool) func(sourceKey string) (string, error) {
 	convertKey := func(key string) string { return destination.Key + strings.TrimPrefix(key, source.Key) }
 	var listErr error
@@ -140,10 +145,18 @@ func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Na
 			}
 		}
 	}
+	// refusedKeys has the NFC form of each look-alike that must stay.
+	refusedKeys := b.newTable()
 	loadSpeller := sync.OnceValue(func() func(string) string {
 		return b.newSpellerWithVisitor(listPrefix(source, true), listPrefix(destination, false), func(spelling string) {
-			if isMove && !b.options.IsDryRun && listErr == nil {
-				listErr = b.copyFirstKey(ctx, client.Name{Bucket: source.Bucket, Key: source.Key + strings.TrimPrefix(spelling, destination.Key)}, destination.Bucket, convertKey)
+			if !isMove || listErr != nil {
+				return
+			}
+			prefix := client.Name{Bucket: source.Bucket, Key: source.Key + strings.TrimPrefix(spelling, destination.Key)}
+			if isWholeKey, err := b.copyFirstKey(ctx, prefix, destination.Bucket, convertKey); !errors.Is(err, client.ErrQuotaExceeded) {
+				listErr = err
+			} else if isWholeKey {
+				refusedKeys.Set(norm.NFC.String(spelling), []byte{1})
 			}
 		})
 	})
@@ -157,20 +170,34 @@ func (b *Batch) NewKeyChooser(ctx context.Context, source, destination client.Na
 		if respelled != key {
 			reportRespelling()
 		}
-		return respelled, cmp.Or(listErr, b.checkTables())
+		var refusal error
+		if len(refusedKeys.Get(norm.NFC.String(key))) > 0 {
+			refusal = ErrLookAlikeExceedsQuota
+		}
+		return respelled, cmp.Or(listErr, b.checkTables(), refusal)
 	}
 }
 
-// copyFirstKey copies the first object under prefix. A destination with other content stays, and has the spelling already.
-func (b *Batch) copyFirstKey(ctx context.Context, prefix client.Name, bucket string, convertKey func(string) string) error {
+// copyFirstKey copies the first object under prefix, and reports whether prefix is its whole key. A destination with other content
+// stays, and has the spelling already.
+func (b *Batch) copyFirstKey(ctx context.Context, prefix client.Name, bucket string, convertKey func(string) string) (isWholeKey bool, err error) {
 	page, err := b.archive.ListPage(ctx, prefix.Bucket, client.ListOptions{Prefix: prefix.Key, Limit: 1})
-	if len(page.Objects) > 0 {
-		_, err = b.archive.CopyObject(ctx, page.Objects[0], client.Name{Bucket: bucket, Key: convertKey(page.Objects[0].Key)}, client.CopyOptions{})
+	if len(page.Objects) == 0 {
+		return false, err
+	}
+	first := page.Objects[0]
+	target, isWholeKey := client.Name{Bucket: bucket, Key: convertKey(first.Key)}, first.Key == prefix.Key
+	switch {
+	case !b.options.IsDryRun:
+		_, err = b.archive.CopyObject(ctx, first, target, client.CopyOptions{})
+	// A dry run charges a move to another bucket in its task.
+	case isWholeKey && bucket == prefix.Bucket:
+		err = b.CheckAdmission(ctx, target, first.File)
 	}
 	if errors.Is(err, client.ErrConflict) {
-		return nil
+		err = nil
 	}
-	return err
+	return isWholeKey, err
 }
 
 // hasMixedNormalizations returns false if all keys are in NFC or all are in NFD, so that no two can look alike.
@@ -198,12 +225,42 @@ func (b *Batch) RespellName(ctx context.Context, name, source client.Name) (clie
 	return found, err
 }
 
-// FindSpelling returns name with the stored spelling of each element that exists only in its NFC or NFD form. It sends no request for an ASCII name.
+// toneMarks are those of Vietnamese: grave, acute, tilde, hook above and dot below.
+const toneMarks = "\u0300\u0301\u0303\u0309\u0323"
+
+// separateToneMarks returns text as the Vietnamese keyboard of Windows writes it: each letter is composed, except for its tone mark.
+func separateToneMarks(text string) (result string) {
+	for _, character := range norm.NFC.String(text) {
+		var letter, tones string
+		for _, part := range norm.NFD.String(string(character)) {
+			if strings.ContainsRune(toneMarks, part) {
+				tones += string(part)
+			} else {
+				letter += string(part)
+			}
+		}
+		result += norm.NFC.String(letter) + tones
+	}
+	return result
+}
+
+// listSpellings returns text, and the canonically equivalent forms that systems write.
+func listSpellings(text string) []string {
+	composed, spellings := norm.NFC.String(text), []string{text}
+	for _, spelling := range []string{composed, norm.NFD.String(text), separateToneMarks(text)} {
+		if !slices.Contains(spellings, spelling) && norm.NFC.String(spelling) == composed {
+			spellings = append(spellings, spelling)
+		}
+	}
+	return spellings
+}
+
+// FindSpelling returns name with the stored spelling of each element that exists only in another form of listSpellings. It sends no request for an ASCII name.
 func FindSpelling(ctx context.Context, archive *client.Client, name client.Name) (client.Name, error) {
 	found := client.Name{Bucket: name.Bucket}
 	for element := range strings.SplitAfterSeq(name.Key, "/") {
 		spelling := element
-		for _, candidate := range slices.Compact([]string{element, norm.NFC.String(element), norm.NFD.String(element)}) {
+		for _, candidate := range listSpellings(element) {
 			if !hasOtherSpelling(element) {
 				break
 			}

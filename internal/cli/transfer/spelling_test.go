@@ -34,3 +34,17 @@ func TestKeysTakeStoredSpellingAndStayDistinct(t *testing.T) {
 		}
 	}
 }
+
+func TestListSpellingsHasOnlyEquivalentForms(t *testing.T) {
+	for text, expected := range map[string][]string{
+		"plain/":    {"plain/"},
+		"caf\u00e9": {"caf\u00e9", "cafe\u0301"},
+		"Vi\u1ec7t": {"Vi\u1ec7t", "Vie\u0323\u0302t", "Vi\u00ea\u0323t"},
+		// The tilde is below the diaeresis, so it cannot follow a composed letter.
+		"\u1e4f": {"\u1e4f", "o\u0303\u0308"},
+	} {
+		if actual := listSpellings(text); !slices.Equal(actual, expected) {
+			t.Errorf("listSpellings(%+q) is %+q; expected %+q", text, actual, expected)
+		}
+	}
+}

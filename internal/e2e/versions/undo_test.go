@@ -201,6 +201,44 @@ func TestRerunOfInterruptedMoveKeepsLookAlikesApart(t *testing.T) {
 	}
 }
 
+func TestLookAlikeDirectoriesMoveInFullBucket(t *testing.T) {
+	c, contents := startCluster(t, nil), map[string][]byte{}
+	for _, key := range []string{"a", "cafe\u0301/b", "caf\u00e9/c"} {
+		contents[key] = c.putNewContent("family/in/" + key)
+	}
+	c.setQuota("family", 3500)
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "--dry-run", "family/in/", "family/out/")
+	c.requireSummary(3, 0, "mv", "-r", "family/in/", "family/out/")
+	for key, content := range contents {
+		c.requireContent("family/out/"+key, content)
+	}
+	c.RequireCommand(cliutil.ExitNotFound, "ls", "family/in/")
+}
+
+func TestLookAlikeKeysStayTogetherUntilTheirCopiesFit(t *testing.T) {
+	c, contents := startCluster(t, nil), map[string][]byte{}
+	lookAlikes := []string{"cafe\u0301/photo", "caf\u00e9/photo"}
+	for _, key := range append([]string{"a", "z"}, lookAlikes...) {
+		contents[key] = c.putNewContent("family/in/" + key)
+	}
+	// One of the two copies fits.
+	c.setQuota("family", 5500)
+	c.RequireCommand(cliutil.ExitConflict, "mv", "-r", "--dry-run", "family/in/", "family/out/")
+	for range 2 {
+		c.RequireCommand(cliutil.ExitConflict, "mv", "-r", "--overwrite", "family/in/", "family/out/")
+		for _, key := range lookAlikes {
+			c.requireContent("family/in/"+key, contents[key])
+		}
+		c.requireContent("family/out/z", contents["z"])
+	}
+	c.setQuota("family", 6500)
+	c.requireSummary(2, 0, "mv", "-r", "--overwrite", "family/in/", "family/out/")
+	for key, content := range contents {
+		c.requireContent("family/out/"+key, content)
+	}
+	c.RequireCommand(cliutil.ExitNotFound, "ls", "family/in/")
+}
+
 func TestMoveIsUndoneInFullBucketWhileItsDestinationExists(t *testing.T) {
 	c := startCluster(t, nil)
 	content := c.putNewContent("family/source")
