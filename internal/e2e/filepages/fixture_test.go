@@ -45,7 +45,9 @@ func TestFileBrowser(t *testing.T) {
 		"camera": testUploadOfCameraFiles, "paging": testPagingAndSearch, "video": testDroppedVideoPlays, "tickets": testTickets, "zip": testArchive, "zip64": testLargeArchive,
 		"slow-moves": testMovesShrinkUntilVersionsArriveInTime, "publishing": testMoveAsksBeforePublishing, "targets": testMoveTargets, "outcomes": testUnknownOutcomes,
 		"stale": testStalePage, "replacing": testUploadReplacements, "downloads": testDownloadsKeepBytesOrFail, "direction": testDirectionCharacters,
-		"renamed": testVersionsUnderFormerNames, "hashing": testBarAdvancesDuringHashing,
+		"renamed": testVersionsUnderFormerNames, "hashing": testBarAdvancesDuringHashing, "unreadable": testDropReportsUnreadableNames,
+		"backslashes": testChosenNamesKeepBackslashes, "uplink": testUploadsTakeTurnsOnSlowUplink, "upload-limit": testUploadLimitRisesAndStopEndsWait,
+		"tone-marks": testSeparateToneMarksAreReused,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,9 +3,11 @@
 package filepages
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,8 +15,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
@@ -37,6 +41,15 @@ func (p *page) writeFiles(contents map[string]string) string {
 func (p *page) chooseFiles(selector string, paths ...string) {
 	p.T.Helper()
 	p.runActions(chromedp.SetUploadFiles(chromedp.CSS(selector), paths))
+}
+
+func (p *page) dropDirectory(directory string) {
+	p.T.Helper()
+	for _, eventType := range []input.DispatchDragEventType{"dragEnter", "dragOver", "drop"} {
+		data := &input.DragData{Items: []*input.DragDataItem{}, Files: []string{directory}, DragOperationsMask: 1}
+		_, err := chromedp.Call(p.browser, input.DispatchDragEvent, input.DispatchDragEventParams{Type: eventType, X: 700, Y: 120, Data: data})
+		p.Require(err)
+	}
 }
 
 func testUpload(p *page) {
@@ -169,11 +182,7 @@ func testDroppedVideoPlays(p *page) {
 	p.Require(exec.CommandContext(ctx, program, "-nostdin", "-f", "lavfi", "-i", "testsrc=duration=3:rate=5:size=160x120", filepath.Join(directory, "film.webm")).Run())
 	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, "video/")
 	p.waitForText("#listing-status", "This folder is empty")
-	for _, eventType := range []input.DispatchDragEventType{"dragEnter", "dragOver", "drop"} {
-		data := &input.DragData{Items: []*input.DragDataItem{}, Files: []string{directory}, DragOperationsMask: 1}
-		_, err := chromedp.Call(p.browser, input.DispatchDragEvent, input.DispatchDragEventParams{Type: eventType, X: 700, Y: 120, Data: data})
-		p.Require(err)
-	}
+	p.dropDirectory(directory)
 	p.waitForText(".job [role=status]", "2 uploaded")
 	p.waitForText(".job [role=status]", "1 kept as an empty folder")
 	p.finishJob("Finished")
@@ -196,4 +205,127 @@ func testBarAdvancesDuringHashing(p *page) {
 		startUpload({ max_file_bytes: file.size }, "hashing/", [{ path: "hashing/video", file }]);
 	})`)
 	p.waitForScript(`document.querySelector(".job progress")?.value === 0.25`)
+}
+
+func testDropReportsUnreadableNames(p *page) {
+	if runtime.GOOS != "linux" {
+		p.T.Skip("the filesystem may refuse names that are not UTF-8")
+	}
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, p.bucket+"/")
+	p.waitForRows()
+	p.dropDirectory(p.writeFiles(map[string]string{"a": "first", "inner/caf\xe9": "file", "M\xfcnchen/b": "directory", "z": "last"}))
+	p.waitForText(".job [role=status]", "Finished: 2 uploaded, 2 failed.")
+	p.waitForText(".job ul", "album/inner/\ufffd: The browser cannot read the name")
+	p.waitForText(".job ul", "album/\ufffd: The browser cannot read the name")
+	p.expectObject("album/a", "first")
+	p.expectObject("album/z", "last")
+	p.expectNoScriptError()
+}
+
+func testChosenNamesKeepBackslashes(p *page) {
+	contents := map[string]string{`notes\`: "notes", `inner/b\c`: "backslash", "inner/b/c": "slash"}
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, p.bucket+"/")
+	p.waitForRows()
+	p.chooseFiles("#directory-input", p.writeFiles(contents))
+	p.waitForText(".job [role=status]", "Finished: 3 uploaded.")
+	for name, content := range contents {
+		p.expectObject("album/"+name, content)
+	}
+	p.expectNoScriptError()
+}
+
+// sharedUplink answers uploads with 408, as a gateway does on a connection that is fast enough for only one.
+type sharedUplink struct {
+	forwarder http.Handler
+	// runningCount is the number of uploads without an answer, and startCount that of all uploads.
+	runningCount, startCount atomic.Int64
+}
+
+func (u *sharedUplink) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method != http.MethodPut {
+		u.forwarder.ServeHTTP(writer, request)
+		return
+	}
+	index, isShared := u.startCount.Add(1), u.runningCount.Add(1) > 1
+	body, err := io.ReadAll(request.Body)
+	// An upload lasts until the page has had time to start or repeat another one.
+	time.Sleep(time.Second)
+	isShared = isShared || u.startCount.Load() != index
+	if u.runningCount.Add(-1); isShared || err != nil {
+		writer.WriteHeader(http.StatusRequestTimeout)
+		return
+	}
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	u.forwarder.ServeHTTP(writer, request)
+}
+
+func testUploadsTakeTurnsOnSlowUplink(p *page) {
+	const fileCount = 4
+	target, err := url.Parse(p.Manifest().Gateways[0])
+	p.Require(err)
+	uplink := &sharedUplink{forwarder: httputil.NewSingleHostReverseProxy(target)}
+	proxy := httptest.NewServer(uplink)
+	p.T.Cleanup(proxy.Close)
+	contents := map[string]string{}
+	for index := range fileCount {
+		contents[fmt.Sprint(index)] = fmt.Sprint("slow photo ", index)
+	}
+	p.signIn(proxy.URL, p.Manifest().Token, p.bucket+"/")
+	p.waitForRows()
+	// The test counts the page's attempts, because Chromium itself repeats a request after a 408 on a reused connection.
+	p.evaluateScript(`(() => {
+		const { send } = XMLHttpRequest.prototype;
+		window.slowCount = 0;
+		XMLHttpRequest.prototype.send = function (body) {
+			this.addEventListener("load", () => { slowCount += this.status === 408; });
+			send.call(this, body);
+		};
+	})()`)
+	p.chooseFiles("#directory-input", p.writeFiles(contents))
+	p.waitForText(".job [role=status]", "Finished: 4 uploaded.")
+	if p.evaluateScript(fmt.Sprint("slowCount <= ", fileCount)) != "true" {
+		p.T.Errorf("%s attempts got 408; expected at most the first of each of %d files", p.evaluateScript("slowCount"), fileCount)
+	}
+	for name, content := range contents {
+		p.expectObject("album/"+name, content)
+	}
+	p.expectNoScriptError()
+}
+
+func testUploadLimitRisesAndStopEndsWait(p *page) {
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, p.bucket+"/")
+	p.waitForRows()
+	const expected = "abort,stopped,endless,concurrent"
+	if actual := p.evaluateScript(`import("/files/uploadlimit.js").then(async ({ sendWithinUploadLimit }) => {
+		const events = [], controller = new AbortController(), record = (name) => async () => events.push(name);
+		await sendWithinUploadLimit(() => Promise.reject({ status: 408 }), 1).catch(() => {});
+		let finishLarge;
+		sendWithinUploadLimit(() => new Promise((resolve) => { finishLarge = resolve; }), 2 ** 40);
+		const stopped = sendWithinUploadLimit(record("stopped"), 0, controller.signal);
+		events.push("abort");
+		controller.abort();
+		await stopped;
+		sendWithinUploadLimit(() => new Promise(record("endless")), 1);
+		const waiting = sendWithinUploadLimit(record("concurrent"), 1);
+		finishLarge();
+		await Promise.race([waiting, new Promise((resolve) => setTimeout(resolve))]);
+		return events;
+	})`); actual != expected {
+		p.T.Errorf("the events are %s; expected %s", actual, expected)
+	}
+}
+
+// The Vietnamese keyboard of Windows writes neither NFC nor NFD.
+func testSeparateToneMarksAreReused(p *page) {
+	const stored, composed = "Vi\u00ea\u0323t", "Vi\u1ec7t"
+	p.putObject("album/"+stored+"/first", "text/plain", "first")
+	directory := p.writeFiles(map[string]string{composed + "/page": "page"})
+	p.RequireCommand(cliutil.ExitSuccess, "put", filepath.Join(directory, composed, "page"), p.bucket+"/album/"+composed+"/command")
+	p.expectObject("album/"+stored+"/command", "page")
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, p.bucket+"/")
+	p.waitForRows("album/")
+	p.chooseFiles("#directory-input", directory)
+	p.finishJob("Finished: 1 uploaded")
+	p.expectObject("album/"+stored+"/page", "page")
+	p.expectNoScriptError()
 }

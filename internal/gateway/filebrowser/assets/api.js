@@ -1,4 +1,5 @@
 // The gateway's HTTP API. A path is "BUCKET/KEY", and that of a directory ends with a slash.
+import { sendWithinUploadLimit } from "./uploadlimit.js";
 
 const requestTimeoutMs = 60000;
 const maxRetryDelayMs = 15000;
@@ -83,7 +84,8 @@ export async function callAPI(method, url, options = {}) {
   const headers = { ...method !== "GET" && { "Idempotency-Key": createIdempotencyKey(), "Holdfast-Replaces": "none" }, ...options.headers };
   for (let retryCount = 0, versionCount = 0, isUncertain = false; ;) {
     try {
-      return await sendOnce(method, url, { ...options, headers });
+      const send = () => sendOnce(method, url, { ...options, headers });
+      return await (options.body?.size ? sendWithinUploadLimit(send, options.body.size, options.signal) : send());
     } catch (error) {
       if (error.status === 428 && ++versionCount <= maxVersionAttempts) {
         headers["Holdfast-Replaces"] += `, ${error.version}`;

@@ -6,10 +6,14 @@ import { downloadArchive } from "./archive.js";
 import { askForDeletion, askForDirectory, askForMove, askForRestore } from "./changes.js";
 import { stopJobs } from "./jobs.js";
 import { Listing, formatViewURL, parseViewURL } from "./listing.js";
-import { collectDroppedFiles, startUpload } from "./upload.js";
+import { collectDroppedFiles, getChosenPath, startUpload } from "./upload.js";
 import { createName, escapeName, formatError, formatLocalTime, getElement, reportErrors, showNotice } from "./widgets.js";
 
 const tokenKey = "holdfast-files-token";
+// The page gets no sign of these omissions.
+const chosenDirectoryNote = "A browser leaves out empty folders here, and can leave out symbolic links and all files and folders whose names are not UTF-8. " +
+  "So compare the number of files with your folder. If you drop the folder on this page instead, it keeps empty folders and reports such names.";
+const droppedDirectoryNote = "A browser can leave out symbolic links.";
 const notice = getElement("notice");
 let session, sessionToken, view, listing;
 
@@ -91,10 +95,10 @@ function clearSelection() {
 }
 
 function uploadChosenFiles({ target }) {
-  const uploads = [...target.files].map((file) => ({ file, path: view.directory + (file.webkitRelativePath || file.name) }));
+  const uploads = [...target.files].map((file) => ({ file, path: view.directory + getChosenPath(file) }));
   // The same choice must be possible again, to resume it.
   target.value = "";
-  const note = target.webkitdirectory ? "A browser leaves out empty folders here. To keep them, drop the folder on this page." : "";
+  const note = target.webkitdirectory ? chosenDirectoryNote : "";
   if (uploads.length) startUpload(session, view.directory, uploads, { note });
   else showNotice(notice, note);
 }
@@ -102,10 +106,10 @@ function uploadChosenFiles({ target }) {
 async function uploadDroppedFiles(event) {
   event.preventDefault();
   // The items are readable only during the event.
-  const entries = [...event.dataTransfer.items].map((item) => item.webkitGetAsEntry()).filter(Boolean), { directory } = view, uploads = [];
+  const entries = [...event.dataTransfer.items].filter((item) => item.kind === "file").map((item) => item.webkitGetAsEntry()), { directory } = view, uploads = [];
   if (!mayUploadHere()) throw new Error("files cannot be uploaded here");
   for (const entry of entries) await collectDroppedFiles(entry, directory, uploads);
-  if (uploads.length) startUpload(session, directory, uploads);
+  if (uploads.length) startUpload(session, directory, uploads, { note: entries.some((entry) => entry?.isDirectory) ? droppedDirectoryNote : "" });
 }
 
 function addListeners() {

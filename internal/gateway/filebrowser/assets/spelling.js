@@ -1,7 +1,18 @@
 // macOS and other systems write accents differently, so keys can look equal and differ. A new name takes the stored spelling of its directory.
 import { findFirstObject, getBaseName, getParent, isDirectory } from "./api.js";
 
-export const listSpellings = (text) => new Set([text, text.normalize("NFC"), text.normalize("NFD")]);
+// Those of Vietnamese: grave, acute, tilde, hook above and dot below.
+const toneMarks = /[\u0300\u0301\u0303\u0309\u0323]/g;
+
+// Returns text as the Vietnamese keyboard of Windows writes it: each letter is composed, except for its tone mark.
+const separateToneMarks = (text) => [...text.normalize("NFC")].map((character) => character.normalize("NFD"))
+  .map((parts) => parts.replace(toneMarks, "").normalize("NFC") + (parts.match(toneMarks) ?? []).join("")).join("");
+
+// Returns text, and the canonically equivalent forms that systems write.
+export function listSpellings(text) {
+  const composed = text.normalize("NFC");
+  return new Set([text, composed, text.normalize("NFD"), separateToneMarks(text)].filter((spelling) => spelling.normalize("NFC") === composed));
+}
 
 // Reports whether a directory has keys, or an object exists. The path may be above the credential's prefix, or in a bucket that does not exist yet.
 export const isStored = (path, options) => findFirstObject(path, options).then((object) => Boolean(object) && (isDirectory(path) || object.path === path),

@@ -63,7 +63,7 @@ async function confirmReplacement(directory) {
     askForConfirmation({ title: "Replace the existing files?", submitLabel: "Replace", isDangerous: true, fields: createFinalWarning(bucket, "replaced") });
 }
 
-// Each of uploads has a file and its path. That of an empty directory ends with a slash.
+// Each of uploads has a file and its path. That of an empty directory ends with a slash. One with readError fails with it.
 export async function startUpload(session, directory, uploads, { mayOverwrite = false, note = "" } = {}) {
   const title = [`Upload ${formatQuantity(uploads.filter(({ path }) => !isDirectory(path)).length, "file")} to `, createName(directory)];
   const job = createJob(title, { totalBytes: sumValues(uploads.map(({ file }) => file.size)) }), conflicts = [], respellPath = createSpeller(job.requestOptions);
@@ -77,6 +77,7 @@ export async function startUpload(session, directory, uploads, { mayOverwrite = 
     };
     const onHashProgress = (byteCount) => onProgress(0, byteCount);
     try {
+      if (upload.readError) throw upload.readError;
       if (repeatedUploads.has(upload)) throw new Error("another file of this upload has the same name; rename this one, or upload it to another folder");
       return await uploadFile({ ...upload, path: await respellPath(upload.path) }, { session, mayOverwrite, requestOptions: job.requestOptions, onHashProgress, onProgress });
     } catch (error) {
@@ -97,17 +98,30 @@ export async function startUpload(session, directory, uploads, { mayOverwrite = 
   }
 }
 
-// Adds the files and empty directories under a dropped FileSystemEntry to uploads.
-export async function collectDroppedFiles(entry, directory, uploads) {
-  if (entry.isFile) {
-    uploads.push({ path: directory + entry.name, file: await new Promise((resolve, reject) => entry.file(resolve, reject)) });
-    return;
-  }
+// Returns the path of an input's file under the chosen directory. Chromium turns a backslash into a slash in webkitRelativePath, but not in name.
+export function getChosenPath({ name, webkitRelativePath: path }) {
+  return path.endsWith(name.replaceAll("\\", "/")) ? path.slice(0, -name.length) + name : path || name;
+}
+
+async function collectChildren(entry, path, uploads) {
   const reader = entry.createReader(), readChildren = () => new Promise((resolve, reject) => reader.readEntries(resolve, reject));
   const earlierCount = uploads.length;
   // Each call returns only some of the children.
   for (let children = await readChildren(); children.length; children = await readChildren()) {
-    for (const child of children) await collectDroppedFiles(child, `${directory}${entry.name}/`, uploads);
+    for (const child of children) await collectDroppedFiles(child, path, uploads);
   }
-  if (uploads.length === earlierCount) uploads.push({ path: `${directory}${entry.name}/`, file: new Blob([]) });
+  if (uploads.length === earlierCount) uploads.push({ path, file: new Blob([]) });
+}
+
+// Adds the files and empty directories under a dropped FileSystemEntry to uploads, and an upload with readError for each unreadable entry.
+export async function collectDroppedFiles(entry, directory, uploads) {
+  const path = directory + (entry?.name || "\ufffd");
+  try {
+    // In Chromium, such an entry stands for its parent.
+    if (!entry?.name) throw new Error("the browser cannot read the name of this file or folder; rename it if that name is not UTF-8");
+    if (entry.isFile) uploads.push({ path, file: await new Promise((resolve, reject) => entry.file(resolve, reject)) });
+    else await collectChildren(entry, `${path}/`, uploads);
+  } catch (error) {
+    uploads.push({ path, file: new Blob([]), readError: new Error(error.message) });
+  }
 }
