@@ -1,0 +1,16 @@
+# Small faults of the commands
+
+**Found by** a model tester of the clients.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| An audit token got 403 from `versions NAME` and `ls --deleted NAME`. | The check for a mistyped name read the object. | It falls back to a listing, as `ls` does. | `TestAuditTokenRunsFsckWithoutClusterFile` |
+| `put` and the file browser made a second directory beside one that the Vietnamese keyboard of Windows had written. | They looked only for the given, NFC and NFD forms. | They also look for composed letters with separate tone marks. | `TestListSpellingsHasOnlyEquivalentForms`, and `tone-marks` in `TestFileBrowser` |
+| A killed `get` left partial files that no rerun removed. | A verified file gets a random name before its last rename. | That name now starts with the digest of the output's name and content. A run that has that output removes such files, unless they are locked. | `TestRerunRemovesPrivatePartialFilesOfItsOutputs` |
+
+**Cost.** `get` lists each output directory that exists. A second run that is paused just before its last rename fails once the first has finished that file.
+
+**What remains.** The commands for a single name and the file browser do not find other mixtures of composed and decomposed letters. That would need a listing of the whole directory for each accented name.
+
+**Not changed.** Java 17's `HttpClient` gets 411 for an empty upload over HTTP/2, because it ends the stream without a length. HTTP/2 allows that request, and HTTP allows that answer.
+The gateway cannot tell it from `curl -X PUT` without a body, which [once emptied objects](success-without-storing.md), and HAProxy passes it on as HTTP/1.1 without a length. The manual now names the case.
