@@ -40,9 +40,10 @@ func (t *shardTransaction) setBucketOnce(command *wire.SetBucket) *wire.NameResu
 	if first := log.findRequest(command.RequestKey); first != nil {
 		return first
 	}
+	wasUnchanged := t.hasCatalogVersion5() && proto.Equal(t.readBucket(command.Bucket), command.Record)
 	result := t.setBucket(command)
 	if proto.Equal(result.Bucket, command.Record) {
-		log.recordRequest(command.RequestKey, &wire.NameResult{})
+		log.recordRequest(command.RequestKey, &wire.NameResult{WasUnchanged: wasUnchanged})
 	}
 	return result
 }

@@ -5,7 +5,6 @@ package namechanges
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"testing"
 	"time"
@@ -14,10 +13,10 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
-	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -74,10 +73,7 @@ func TestMoveThatExpiresAfterItsCopyKeepsSource(t *testing.T) {
 	source, destination := names.Name{Bucket: bucket, Key: "source"}, names.Name{Bucket: bucket, Key: "moved"}
 	c.putObject(source.Key, content)
 	c.putObject(destination.Key, content)
-	file, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
-	c.Require(err)
-	credential := auth.DeriveCredential(identity.NewAuthority(file.Key), c.Client().GetDirectory().Credentials[0])
-	ctx := auth.NewActorContext(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil), credential, "")
+	ctx := c.newKeyedContext("move")
 	actor, isCopied := auth.GetActor(ctx), false
 	store := c.openStore(&interceptingCluster{Cluster: c.Client(), matches: isNameChange,
 		intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
@@ -85,15 +81,32 @@ func TestMoveThatExpiresAfterItsCopyKeepsSource(t *testing.T) {
 			return deliver()
 		},
 	})
-	for actor.ReplacedVersion = "none"; !isCopied; {
-		_, err := store.Transfer(ctx, source, destination, names.TransferOptions{IsMove: true, CheckSource: func(*names.Object) error { return nil }})
-		refusal, isRefused := errors.AsType[*changeguard.VersionError](err)
-		if !isRefused {
-			t.Fatalf("the move returned %v; expected a changeguard.VersionError", err)
+	// moveWithRenewals returns the first result that is no changeguard.VersionError.
+	moveWithRenewals := func() error {
+		for range 16 {
+			wasCopied := isCopied
+			_, err := store.Transfer(ctx, source, destination, names.TransferOptions{IsMove: true, CheckSource: func(*names.Object) error { return nil }})
+			refusal, isRefused := errors.AsType[*changeguard.VersionError](err)
+			if !isRefused {
+				return err
+			} else if isCopied != wasCopied {
+				t.Fatalf("the attempt that changed the destination returned %v", err)
+			}
+			actor.ReplacedVersion = refusal.Version
 		}
-		actor.ReplacedVersion = refusal.Version
+		return errors.New("each attempt returned a changeguard.VersionError")
+	}
+	actor.ReplacedVersion = "none"
+	if err := moveWithRenewals(); !isCopied || !errors.Is(err, gateway.ErrUnavailable) {
+		t.Fatalf("the move returned %v; expected gateway.ErrUnavailable after its copy", err)
 	}
 	c.requireContent(makeObjectPath(source.Key), content)
+	c.Require(moveWithRenewals())
+	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(source.Key), nil)
+	// A repetition of the finished move can renew its version too.
+	actor.ReplacedVersion = expireVersions(actor.ReplacedVersion)
+	c.Require(moveWithRenewals())
+	c.requireContent(makeObjectPath(destination.Key), content)
 }
 
 func TestMoveWithEmptySourceHashIsRefused(t *testing.T) {

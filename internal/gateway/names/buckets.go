@@ -248,11 +248,31 @@ func (s *Store) raiseBucketVersion(ctx context.Context, shard *shard, bucket str
 
 // DeleteBucket deletes a bucket without objects, and then aborts its multipart uploads.
 func (s *Store) DeleteBucket(ctx context.Context, bucket string) error {
+	failure := s.runBucketDelete(ctx, bucket)
+	// Another attempt may have succeeded since the last lookup, and so have caused the refusal.
+	if errors.Is(failure, ErrBucketNotEmpty) || errors.Is(failure, ErrNoBucket) {
+		if isRecorded, err := s.findBucketDelete(ctx, bucket); isRecorded || err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+// findBucketDelete reports whether an attempt of the request is on record, and returns its result. It requires that listShards has succeeded.
+func (s *Store) findBucketDelete(ctx context.Context, bucket string) (isRecorded bool, err error) {
+	first, err := s.findRequest(ctx, (*s.shards.Load())[0], changeguard.ComputeRequestKey(ctx, "delete_bucket", bucket))
+	if first.GetWasUnchanged() {
+		err = fmt.Errorf("%w: %q", ErrNoBucket, bucket)
+	}
+	return first != nil, err
+}
+
+func (s *Store) runBucketDelete(ctx context.Context, bucket string) error {
 	var failedVersion uint64
 	for range maxAttempts {
 		record, shards, err := s.readBucket(ctx, bucket)
 		if len(shards) > 0 {
-			if first, err := s.findRequest(ctx, shards[0], changeguard.ComputeRequestKey(ctx, "delete_bucket", bucket)); first != nil || err != nil {
+			if isRecorded, err := s.findBucketDelete(ctx, bucket); isRecorded || err != nil {
 				return err
 			}
 		}

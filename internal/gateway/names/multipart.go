@@ -244,8 +244,11 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 
 // RepeatCompletion returns the object that a completion with requestDigest has made, once its copies meet the
 // acknowledgement rule again. It fails with ErrNoUpload if the name has any other object, unless an attempt of this very request has
-// succeeded. condition is that of the request, and only identifies it.
-func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entityTag string, requestDigest []byte, condition *Condition) (*Object, error) {
+// succeeded. condition is that of the request, and only identifies it. reportVersionID receives the object's ID before the steps that
+// can take as long as an upload.
+func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entityTag string, requestDigest []byte, condition *Condition,
+	reportVersionID func(uint64),
+) (*Object, error) {
 	completion := newPutChange(name, nil, condition)
 	completion.UploadId = uploadID
 	completionKey := computeChangeKey(ctx, completion, Name{})
@@ -259,7 +262,7 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 		if object.EntityTag != entityTag || (len(object.CompletionDigest) > 0 && !bytes.Equal(object.CompletionDigest, requestDigest)) {
 			return nil, fmt.Errorf("%w: upload ID %.100q of %v was completed with other parts or checksums", ErrNoUpload, uploadID, name)
 		}
-		if isReplaced {
+		if reportVersionID(object.VersionId); isReplaced {
 			return object, nil
 		}
 		var upload *gateway.Upload

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -66,6 +67,10 @@ func (s *Store) Transfer(ctx context.Context, source, destination Name, options 
 	}
 	if len(result.GetSourceReference()) > 0 {
 		err = t.endSource(ctx, result.Object, result.SourceReference)
+		// A *changeguard.VersionError promises that the attempt changed nothing. A repetition changes nothing, so it gets the new version.
+		if changeguard.IsVersionError(err) && !result.IsRepeated {
+			err = fmt.Errorf("%w: the version of %v expired after the copy to %v, so the source is kept; repeat the request", gateway.ErrUnavailable, source, destination)
+		}
 	}
 	return result.GetObject(), err
 }

@@ -3,7 +3,9 @@ package s3api
 import (
 	"errors"
 	"net/http"
+	"slices"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -80,8 +82,10 @@ func (h *Handler) deleteObjects(e *exchange) error {
 	if len(request.Object) == 0 || len(request.Object) > maxDeleteKeys {
 		return newError(codeMalformedXML, "the body lists %d objects; expected 1 to %d", len(request.Object), maxDeleteKeys)
 	}
-	if _, err := h.Names.StatBucket(e.ctx, e.name.Bucket); err != nil {
-		return err
+	// An earlier attempt may have succeeded before the bucket was deleted. Only the shards of its keys have its results.
+	_, bucketErr := h.Names.StatBucket(e.ctx, e.name.Bucket)
+	if actor := auth.GetActor(e.ctx); bucketErr != nil && (!errors.Is(bucketErr, names.ErrNoBucket) || actor == nil || !actor.MayBeRetry) {
+		return bucketErr
 	}
 	markerIDs, deletedNames := make([]uint64, len(request.Object)), make([]names.Name, len(request.Object))
 	for index, entry := range request.Object {
@@ -96,6 +100,9 @@ func (h *Handler) deleteObjects(e *exchange) error {
 		return nil
 	}); err != nil {
 		return err
+	}
+	if bucketErr != nil && !slices.ContainsFunc(failures, func(err error) bool { return err == nil || errors.Is(err, gateway.ErrUnavailable) }) {
+		return bucketErr
 	}
 	var result struct{ Deleted, Error []deleteOutcome }
 	for index, entry := range request.Object {

@@ -239,18 +239,19 @@ func (h *Handler) completeUpload(e *exchange) error {
 		return newError(codeMalformedXML, "the body lists no parts")
 	}
 	var object *names.Object
-	requestDigest := digestCompletion(e.request.Header, request.Part)
+	requestDigest, suggestedID := digestCompletion(e.request.Header, request.Part), names.SuggestVersionID()
+	// The response always starts with an ID, so confirmVersionHeader fails unless the client has the right one.
+	e.expectedVersionID.Store(suggestedID)
 	err := e.runWithKeepalive(func() error {
 		completion, err := h.planCompletion(e, request.Part)
-		if completion.RequestDigest, completion.SuggestedVersionID = requestDigest, names.SuggestVersionID(); err == nil {
-			e.expectedVersionID.Store(completion.SuggestedVersionID)
+		if completion.RequestDigest, completion.SuggestedVersionID = requestDigest, suggestedID; err == nil {
 			object, err = h.Names.CompleteUpload(e.ctx, e.name, e.getUploadID(), completion)
-			e.expectedVersionID.Store(object.GetVersionId())
 		}
 		if errors.Is(err, names.ErrNoUpload) {
 			// A client repeats the request when the response was lost.
 			condition, _ := parseCondition(e.request.Header) // No attempt with an invalid condition has committed.
-			object, err = h.Names.RepeatCompletion(e.ctx, e.name, e.getUploadID(), computeMultipartEntityTag(request.Part), requestDigest, condition)
+			object, err = h.Names.RepeatCompletion(e.ctx, e.name, e.getUploadID(), computeMultipartEntityTag(request.Part), requestDigest, condition,
+				e.expectedVersionID.Store)
 		}
 		return err
 	})

@@ -57,7 +57,7 @@ func (e *exchange) confirmVersionHeader(name string, object *names.Object) error
 		return nil
 	}
 	if sentID := e.writer.Header().Get(name); e.status != 0 && sentID != "" && sentID != wire.FormatVersionID(object.VersionId) {
-		return fmt.Errorf("%w: the object is stored, but %s is not %s, because a key was changed meanwhile; repeat the request", gateway.ErrUnavailable, name, sentID)
+		return fmt.Errorf("%w: the object is stored, but %s is not %s, because another request or attempt changed a key; repeat the request", gateway.ErrUnavailable, name, sentID)
 	}
 	e.setVersionHeader(name, object)
 	return nil
