@@ -330,6 +330,8 @@ var plantedBugs = []struct {
 	}},
 	{"EmptySlotsBlockRepair", RuleRepairProgress, lowFloorCluster, stopHolderBesideFullPeers, []SourceEdit{
 		{"internal/coordinator/shardleader/unusedslots.go", "return unused.Intersect(empty)", `return unused.Intersect("")`},
+		// An upload gives no slot to a peer that it knows to lack the space.
+		{"internal/coordinator/peertable/peertable.go", "ComputeFreeBytes(report.GetSpec()); isKnown {", "ComputeFreeBytes(report.GetSpec()); isKnown && false {"},
 	}},
 	{"RepairStopsBelowFloor", RuleRepairProgress, smallCluster, emptyHolderDisk, []SourceEdit{
 		{"internal/policy/repair.go", "reachableCount >= settings.Floor {", "reachableCount >= settings.Floor-1 {"},

@@ -166,9 +166,14 @@ func playPhotos(r *scriptedRun) {
 	}
 }
 
+// readWithoutCoordinators also reads after the gateway's leases have ended, because until then it can answer without the catalog.
 func readWithoutCoordinators(r *scriptedRun) {
-	files := r.storeFiles(1)
-	r.runDuring(faultKill, r.coordinators, func() { r.sendRequests(MethodGet, uncachedGatewayIndex, files...) })
+	files := r.storeFiles(scriptedFileCount)
+	r.runDuring(faultKill, r.coordinators, func() {
+		r.sendRequests(MethodGet, uncachedGatewayIndex, files[0])
+		r.waitForRecovery()
+		r.sendRequests(MethodGet, uncachedGatewayIndex, files...)
+	})
 }
 
 // delayFirstAttempt holds back gateway 0's calls during step, so that they arrive after their retries on new connections.
