@@ -150,6 +150,24 @@ func TestCopiesLeaveRequestSlotsToClients(t *testing.T) {
 	})
 }
 
+func TestCopyNamesBootOfDestination(t *testing.T) {
+	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		const bootID = 7
+		var actual atomic.Uint64
+		c.peers[1].mux = link.NewMux()
+		wire.Append.Handle(c.peers[1].mux, func(_ context.Context, request *wire.AppendRequest) (*wire.AppendResponse, error) {
+			actual.Store(request.BootId)
+			return &wire.AppendResponse{Complete: true}, nil
+		})
+		request := &wire.CopyFilesRequest{
+			VolumeId: mockVolumeID, SourcePeerIds: []uint64{1}, DestinationPeerId: 2, DestinationBootId: bootID, Files: []*wire.FileEntry{c.addFile(1, 100, 1).entry},
+		}
+		if _, err := g.copier.CopyFiles(t.Context(), request); err != nil || actual.Load() != bootID {
+			t.Errorf("the copy returned %v, and its append had boot_id %d; expected %d", err, actual.Load(), bootID)
+		}
+	})
+}
+
 func TestCopyReportsFullDestination(t *testing.T) {
 	runSimulation(t, 2, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		c.peers[1].mux = link.NewMux()

@@ -50,6 +50,31 @@ func TestRemovalOrderWithExpiredTokenIsRefused(t *testing.T) {
 	}
 }
 
+func TestAppendForAnotherBootIsRefused(t *testing.T) {
+	c, ctx := newFakeCluster(t, 1), t.Context()
+	g := c.gateways[c.addresses[0]]
+	invitation, _ := c.invite()
+	startPeer(t, t.TempDir(), invitation)
+	data := []byte("sixteen bytes...")
+	file := &wire.FileEntry{FileId: make([]byte, 32), Generation: 1, SealedSize: int64(len(data))}
+	_, err := wire.ListDamagedCopies.Call(ctx, g, &wire.DamagedCopiesRequest{VolumeId: 1}) // It waits for the peer's session.
+	testutil.RequireNoError(t, err)
+	for _, test := range []struct {
+		bootID               uint64
+		appendCode, readCode link.Code
+	}{
+		{g.hello.Load().BootId ^ 1, link.CodeAborted, link.CodeNotFound},
+		{g.hello.Load().BootId, link.CodeOK, link.CodeOK},
+	} {
+		request := &wire.AppendRequest{VolumeId: 1, Placement: 1, BootId: test.bootID, File: file, PayloadCrc32C: crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))}
+		_, _, appendErr := wire.Append.CallWithPayload(ctx, g, request, data)
+		_, _, readErr := wire.Read.CallWithPayload(ctx, g, &wire.ReadRequest{VolumeId: 1, FileId: file.FileId, Length: 1}, nil)
+		if link.GetCode(appendErr) != test.appendCode || link.GetCode(readErr) != test.readCode {
+			t.Errorf("the append returned %v and the read %v; expected %+v", appendErr, readErr, test)
+		}
+	}
+}
+
 func TestActivationWithExpiredTokenIsRefused(t *testing.T) {
 	c, ctx := newFakeCluster(t, 1), t.Context()
 	g := c.gateways[c.addresses[0]]

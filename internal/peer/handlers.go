@@ -129,6 +129,9 @@ func (d *daemon) admitAppend(volumeID uint64) error {
 }
 
 func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
+	if request.BootId != 0 && request.BootId != d.bootID {
+		return nil, nil, link.Errorf(link.CodeAborted, "boot_id is %016x, but the peer has restarted", request.BootId)
+	}
 	if err := d.admitAppend(request.VolumeId); err != nil {
 		return nil, nil, err
 	}

@@ -175,8 +175,8 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.urgency.batchUrgency != policy.UrgencyRoutine, IsLastCopy: job.urgency.batchUrgency == policy.UrgencyLastCopy,
-		KeptFreeShare: job.getKeptFreeShare(),
-		IsDeferrable:  job.destination.PeerID != 0, MaxBytesPerSecond: job.maxBytesPerSecond, AbandonsSlowDestination: job.abandonsSlowDestination,
+		KeptFreeShare: job.getKeptFreeShare(), DestinationBootId: c.getRequiredBootID(job),
+		IsDeferrable: job.destination.PeerID != 0, MaxBytesPerSecond: job.maxBytesPerSecond, AbandonsSlowDestination: job.abandonsSlowDestination,
 		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(),
 	})
 	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()
@@ -213,6 +213,15 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		return fmt.Errorf("copy files of volume %016x: %s", job.volumeID, response.Failure)
 	}
 	return nil
+}
+
+// getRequiredBootID returns the process of the destination that may take a job's next batch, or 0 for any. A write that a network
+// holds back can outlast the peer's absence, and its replacement by another copy. A staged file is checked at its activation instead.
+func (c *copier) getRequiredBootID(job *copyJob) uint64 {
+	if job.destination.PeerID == 0 || job.destination.State == catalog.HolderStaged {
+		return 0
+	}
+	return c.PeerTable.GetPeer(job.destination.PeerID).BootID
 }
 
 // callCopyFiles sends request to gateway, and records which of the destination's slots it may have filled.

@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // checkLateWrites leaves three holders with unused slots, and lets setHook choose when their writes arrive. It returns an
@@ -67,5 +70,56 @@ func TestWriteJustBeforeEvictionOfItsSlotIsKept(t *testing.T) {
 				}
 			})
 		})
+	})
+}
+
+// startRepairToActiveHolder leaves a file on peers 1 and 2, and on the offline peer 3. It returns the running request that
+// copies it to peer 4, which has another file of the volume.
+func (s *simulation) startRepairToActiveHolder() (*simulatedFile, *wire.CopyFilesRequest) {
+	const fileSize = 1 << 20
+	file := s.uploadToOneVolume(2, fileSize)[0]
+	s.editPeers(func(peer *mockPeer) { peer.uplink = fileSize / 10 }, 1, 2)
+	requests := make(chan *wire.CopyFilesRequest, 1)
+	s.withLock(func() {
+		s.onBatch = func(request *wire.CopyFilesRequest) { s.onBatch = nil; requests <- request }
+	})
+	s.setOnline(false, 3)
+	s.loseFile(true, file, 4)
+	select {
+	case request := <-requests:
+		if request.DestinationPeerId != 4 || request.Staged {
+			s.t.Fatalf("the repair's request is %v; expected an unstaged one for peer 4", request)
+		}
+		return file, request
+	case <-time.After(policyDay):
+		s.t.Fatal("no repair started")
+		return nil, nil
+	}
+}
+
+func TestRepairToActiveHolderNamesItsBoot(t *testing.T) {
+	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
+		if _, request := s.startRepairToActiveHolder(); request.DestinationBootId != 1 {
+			s.t.Errorf("destination_boot_id is %d; expected 1", request.DestinationBootId)
+		}
+	})
+}
+
+// The destination is paused with the write in its socket, so it keeps its boot ID, and no fence can precede the write.
+func TestWriteThatOutlastsPauseOfDestinationAddsNoCopyAtFloor(t *testing.T) {
+	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
+		file, request := s.startRepairToActiveHolder()
+		s.setOnline(false, 4)
+		s.setOnline(true, 3)
+		time.Sleep(time.Minute)
+		s.requireDiskCopies(file, 1, 2, 3)
+		s.withLock(func() { s.addCopy(s.peers[3], file.volumeID, request.Placement, file.generation) })
+		s.setOnline(true, 4)
+		time.Sleep(time.Minute)
+		var symptom error
+		if copies := s.listDiskCopies(file); len(copies) > 3 {
+			symptom = fmt.Errorf("peers %v have the file, which was at its floor of 3 for a minute before the write", copies)
+		}
+		testutil.ExpectFailure(s.t, "a repair's delayed write adds a copy at the floor", symptom)
 	})
 }

@@ -92,9 +92,10 @@ type Writer struct {
 	placement              uint32
 	file                   *wire.FileEntry
 	IsStaged, IsBackground bool
-	// IsPending and KeptFreeShare are as in wire.AppendRequest.
+	// IsPending, KeptFreeShare and BootID are as in wire.AppendRequest.
 	IsPending     bool
 	KeptFreeShare float64
+	BootID        uint64
 	// Challenge, if set, goes with the parts that can complete the file, so that its proof takes no further round trip.
 	Challenge *wire.Challenge
 	// confirmation is the response that completed the file.
@@ -140,7 +141,7 @@ func (w *Writer) AppendLazily(ctx context.Context, index, sealedBytes int64, use
 // sendPart belongs inside RunWrite.
 func (w *Writer) sendPart(ctx context.Context, index int64, part Part) error {
 	request := &wire.AppendRequest{
-		VolumeId: w.volumeID, Placement: w.placement, File: w.file, WriterId: w.writerID,
+		VolumeId: w.volumeID, Placement: w.placement, File: w.file, WriterId: w.writerID, BootId: w.BootID,
 		Offset: index * wire.PartSize, PayloadCrc32C: part.CRC32C, Staged: w.IsStaged, KeptFreeShare: w.KeptFreeShare, IsPending: w.IsPending,
 	}
 	if request.Offset+PartWindow*wire.PartSize >= w.file.SealedSize {

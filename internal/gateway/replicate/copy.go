@@ -187,7 +187,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 	if request.DestinationPeerId != 0 {
 		destination = c.config.Health.GetPeer(request.DestinationPeerId)
 		writer = peerwrite.NewWriter(destination, request.VolumeId, request.Placement, file)
-		writer.IsStaged, writer.IsBackground, writer.KeptFreeShare = request.Staged, true, request.KeptFreeShare
+		writer.IsStaged, writer.IsBackground, writer.KeptFreeShare, writer.BootID = request.Staged, true, request.KeptFreeShare, request.DestinationBootId
 	}
 	cipher := c.config.Key.NewFileCipher(id, size)
 	if request.SamplesChunk && writer == nil {

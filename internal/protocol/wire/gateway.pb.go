@@ -406,8 +406,10 @@ type CopyFilesRequest struct {
 	MaxBytesPerSecond int64 `protobuf:"varint,47,opt,name=max_bytes_per_second,json=maxBytesPerSecond,proto3" json:"max_bytes_per_second,omitempty"`
 	// As in AppendRequest.
 	KeptFreeShare float64 `protobuf:"fixed64,48,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The boot_id of each AppendRequest.
+	DestinationBootId uint64 `protobuf:"fixed64,49,opt,name=destination_boot_id,json=destinationBootId,proto3" json:"destination_boot_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -541,6 +543,13 @@ func (x *CopyFilesRequest) GetMaxBytesPerSecond() int64 {
 func (x *CopyFilesRequest) GetKeptFreeShare() float64 {
 	if x != nil {
 		return x.KeptFreeShare
+	}
+	return 0
+}
+
+func (x *CopyFilesRequest) GetDestinationBootId() uint64 {
+	if x != nil {
+		return x.DestinationBootId
 	}
 	return 0
 }
@@ -1194,7 +1203,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xe1\x04\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\x91\x05\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -1211,7 +1220,8 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"isLastCopy\x12#\n" +
 	"\ris_deferrable\x18. \x01(\bR\fisDeferrable\x12/\n" +
 	"\x14max_bytes_per_second\x18/ \x01(\x03R\x11maxBytesPerSecond\x12&\n" +
-	"\x0fkept_free_share\x180 \x01(\x01R\rkeptFreeShare\"\xb6\x04\n" +
+	"\x0fkept_free_share\x180 \x01(\x01R\rkeptFreeShare\x12.\n" +
+	"\x13destination_boot_id\x181 \x01(\x06R\x11destinationBootId\"\xb6\x04\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +

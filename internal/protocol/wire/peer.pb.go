@@ -917,6 +917,8 @@ type AppendRequest struct {
 	Staged bool `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
 	// The peer refuses the file as full if less than this share of its space would stay free. The first four releases ignore it.
 	KeptFreeShare float64 `protobuf:"fixed64,8,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
+	// Unless it is 0, only the process with this HelloRequest.boot_id accepts the request. The first four releases ignore it.
+	BootId uint64 `protobuf:"fixed64,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// If set, the response that completes the file has its proof.
 	Challenge *Challenge `protobuf:"bytes,400,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// The generation may be uncommitted, so its copy is pending until an AnnounceCommitsRequest, or an append without this field.
@@ -1007,6 +1009,13 @@ func (x *AppendRequest) GetStaged() bool {
 func (x *AppendRequest) GetKeptFreeShare() float64 {
 	if x != nil {
 		return x.KeptFreeShare
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
 	}
 	return 0
 }
@@ -2096,7 +2105,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0fis_verification\x18\xec\x04 \x01(\bR\x0eisVerification\"X\n" +
 	"\fReadResponse\x12!\n" +
 	"\fqueued_bytes\x18\x01 \x01(\x03R\vqueuedBytes\x12%\n" +
-	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\xed\x02\n" +
+	"\x0edeferred_bytes\x18\x02 \x01(\x03R\rdeferredBytes\"\x86\x03\n" +
 	"\rAppendRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12,\n" +
@@ -2105,7 +2114,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x03R\x06offset\x12%\n" +
 	"\x0epayload_crc32c\x18\x06 \x01(\aR\rpayloadCrc32c\x12\x16\n" +
 	"\x06staged\x18\a \x01(\bR\x06staged\x12&\n" +
-	"\x0fkept_free_share\x18\b \x01(\x01R\rkeptFreeShare\x127\n" +
+	"\x0fkept_free_share\x18\b \x01(\x01R\rkeptFreeShare\x12\x17\n" +
+	"\aboot_id\x18\t \x01(\x06R\x06bootId\x127\n" +
 	"\tchallenge\x18\x90\x03 \x01(\v2\x18.holdfast.wire.ChallengeR\tchallenge\x12\x1e\n" +
 	"\n" +
 	"is_pending\x18\xbc\x05 \x01(\bR\tisPending\"Q\n" +
