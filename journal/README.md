@@ -142,6 +142,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 
 - [Checking the promises from outside](checker.md)
 - [`make check` after takedowns, S3 versions and the new admission](make-check-with-new-features.md)
+- [`make check` after the fixes to the fourth release](make-check-after-bug-fixes.md)
 - [A history check of takedowns, S3 versions and catalog outages](history-check-of-features.md)
 - [A history check of leases, bulk changes and the read path](history-check-of-leases-and-reads.md)
 - [The final check of the promises](final-check.md)

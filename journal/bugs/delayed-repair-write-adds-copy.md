@@ -16,7 +16,7 @@
 Its slot stays taken while that peer is away, and the fence follows its return. So a write that a stalled link had held back was relayed to the restarted peer just before the fence.
 
 That is inferred, because no log names a write. A new repair does not fit: three recorded holders were online, and the leader delivers no initial copy of a file that has `target` copies.
-Scripts with that order of faults did not reproduce it in 40 runs on real processes, so none shows that the fix prevents it.
+Scripts with that order of faults did not reproduce it in 40 runs of the unfixed programs, so none shows that the fix prevents it.
 
 **Fix.** The leader gives each batch for an active holder that peer's boot ID, and the peer refuses an append for another boot.
 
