@@ -47,7 +47,7 @@ func TestFileBrowser(t *testing.T) {
 		"stale": testStalePage, "replacing": testUploadReplacements, "downloads": testDownloadsKeepBytesOrFail, "direction": testDirectionCharacters,
 		"renamed": testVersionsUnderFormerNames, "hashing": testBarAdvancesDuringHashing, "unreadable": testDropReportsUnreadableNames,
 		"backslashes": testChosenNamesKeepBackslashes, "uplink": testUploadsTakeTurnsOnSlowUplink, "upload-limit": testUploadLimitRisesAndStopEndsWait,
-		"tone-marks": testSeparateToneMarksAreReused,
+		"tone-marks": testSeparateToneMarksAreReused, "vanished": testVanishedFileIsNotStoredAsEmpty,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -234,6 +234,23 @@ func testChosenNamesKeepBackslashes(p *page) {
 	p.expectNoScriptError()
 }
 
+func testVanishedFileIsNotStoredAsEmpty(p *page) {
+	directory := p.writeFiles(map[string]string{"empty": "", "photo": "photo"})
+	p.signIn(p.Manifest().Gateways[0], p.Manifest().Token, p.bucket+"/")
+	p.waitForRows()
+	// The file is removed after the browser has listed it, and before the page gets it.
+	p.evaluateScript(`addEventListener("change", (event) => { event.stopPropagation(); window.isListed = true; }, { capture: true, once: true })`)
+	p.chooseFiles("#directory-input", directory)
+	p.waitForScript("window.isListed")
+	p.Require(os.Remove(filepath.Join(directory, "photo")))
+	p.evaluateScript(`document.getElementById("directory-input").dispatchEvent(new Event("change"))`)
+	p.waitForText(".job [role=status]", "Finished")
+	p.expectObject("album/photo", "")
+	p.RequireStatus(http.StatusOK, http.MethodHead, p.getObjectPath("album/empty"), nil)
+	p.finishJob("Finished: 1 uploaded, 1 failed.")
+	p.expectNoScriptError()
+}
+
 // sharedUplink answers uploads with 408, as a gateway does on a connection that is fast enough for only one.
 type sharedUplink struct {
 	forwarder http.Handler

@@ -36,6 +36,8 @@ async function isConfirmed({ sha256, path }, options) {
 
 async function uploadFile({ path, file }, { session, mayOverwrite, requestOptions, onHashProgress, onProgress }) {
   if (isDirectory(path)) return putDirectoryMarker(path, requestOptions).then(() => "kept as an empty folder");
+  // Chromium also gives the size 0 to a file that has gone or is out of its reach. Only a read of the whole file throws then.
+  if (!file.size && (await file.arrayBuffer()).byteLength) throw new Error("it has changed since it was chosen");
   if (file.size > session.max_file_bytes) throw new Error(`it has ${formatBytes(file.size)}; the limit is ${formatBytes(session.max_file_bytes)}`);
   const stored = session.may_read && await findStoredObject(path, requestOptions), sha256 = await hashFile(file, requestOptions.signal, onHashProgress);
   if (stored && stored.sha256 !== sha256 && !mayOverwrite) throw Object.assign(new Error("the name exists with different content"), { code: "conflict" });
