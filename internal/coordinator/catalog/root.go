@@ -109,6 +109,7 @@ func (r *Root) Apply(batch *pebble.Batch, data []byte) (any, error) {
 		return nil, fmt.Errorf("root command of %d bytes has an unknown type; upgrade this coordinator", len(data))
 	}
 	t.write(makeKey(prefixMeta), t.meta)
+	result.hasChangedGateways = !slices.Equal(r.next.Directory.GetGatewayAddresses(), t.directory.GetGatewayAddresses())
 	r.next.Directory, r.next.Meta = t.directory, t.meta
 	return result, t.err
 }

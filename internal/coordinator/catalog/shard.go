@@ -54,7 +54,12 @@ type Result struct {
 	Name *wire.NameResult
 	// Batch has the results of a CommandBatch.
 	Batch []Result
+
+	hasChangedGateways bool
 }
+
+// NeedsSync has a change of the directory's gateways synced, because a cold start awaits those of the applied state.
+func (r Result) NeedsSync() bool { return r.hasChangedGateways }
 
 func reject(code link.Code, format string, args ...any) Result {
 	return Result{Err: link.Errorf(code, format, args...)}

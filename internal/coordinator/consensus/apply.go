@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -66,6 +67,8 @@ func (g *Group) applyEntries(tasks []applyTask) applyResult {
 			options = pebble.Sync
 		} else if commandResults[i], err = g.applyCommands(batch, entry.Data); err != nil {
 			return applyResult{err: fmt.Errorf("applying entry %d: %w", entry.GetIndex(), err)}
+		} else if slices.ContainsFunc(commandResults[i], needsSync) {
+			options = pebble.Sync
 		}
 	}
 	err := writeMessage(batch, []byte{appliedPrefix}, task.state)
@@ -77,6 +80,12 @@ func (g *Group) applyEntries(tasks []applyTask) applyResult {
 	}
 	g.stateMachine.Publish()
 	return applyResult{commandResults: commandResults}
+}
+
+// needsSync reports whether a command's result asks for a synced apply, because a cold start reads its effect before it can apply the log.
+func needsSync(result any) bool {
+	synced, ok := result.(interface{ NeedsSync() bool })
+	return ok && synced.NeedsSync()
 }
 
 func (g *Group) applyCommands(batch *pebble.Batch, data []byte) (results []any, err error) {

@@ -44,6 +44,7 @@ type StateMachine interface {
 	Load(reader pebble.Reader) error
 	// Apply writes a command's effects to an indexed batch that consecutive commands share. Keys start with a byte
 	// of at least 0x10. An error is fatal to the host, so a rejection belongs in result. Apply must not modify command.
+	// The batch is synced if result has a method NeedsSync that returns true.
 	Apply(batch *pebble.Batch, command []byte) (result any, err error)
 	// Publish is called after the batch is committed and before its results are delivered.
 	Publish()
