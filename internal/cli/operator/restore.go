@@ -135,9 +135,18 @@ func checkFormerCoordinators(statuses Statuses, coordinators []string) error {
 // numbers of copies rise, because the records depend on the other settings.
 func planDirectory(stored *wire.Directory, options RestoreOptions) (*wire.Directory, error) {
 	directory, edited := proto.CloneOf(stored), proto.CloneOf(stored.Settings)
+	edited.ReplicaCount = max(edited.ReplicaCount, stored.IntendedReplicaCount)
+	intended := proto.CloneOf(edited)
 	edited.ReplicaCount = min(edited.ReplicaCount, uint32(len(options.Coordinators)-1)|1)
 	if err := options.EditSettings(edited); err != nil {
 		return nil, err
+	}
+	// The counts differ afterwards only if the operator has given none.
+	if err := options.EditSettings(intended); err != nil {
+		return nil, err
+	}
+	if directory.IntendedReplicaCount = 0; intended.ReplicaCount > edited.ReplicaCount {
+		directory.IntendedReplicaCount = intended.ReplicaCount
 	}
 	directory.Settings.RaiseCopyCounts(edited)
 	if err := directory.ReplaceCoordinators(options.Coordinators, edited.ReplicaCount); err != nil {
@@ -174,7 +183,7 @@ func (s *Session) restoreGroups(ctx context.Context, found *stateQuery, next *wi
 		return nil, err
 	}
 	change := &wire.UpdateDirectoryRequest{
-		ReplaceCoordinators: &wire.CoordinatorSet{Addresses: next.CoordinatorAddresses, ReplicaCount: next.Settings.ReplicaCount},
+		ReplaceCoordinators: &wire.CoordinatorSet{Addresses: next.CoordinatorAddresses, ReplicaCount: next.Settings.ReplicaCount, IntendedReplicaCount: next.IntendedReplicaCount},
 		RaiseRedundancy:     &wire.Redundancy{Target: &next.Settings.Target, Spare: &next.Settings.Spare, Floor: &next.Settings.Floor},
 	}
 	err = s.waitUntil(ctx, s.timeout, func() (err error) {

@@ -76,6 +76,9 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 		}
 	}
 	if set := request.ReplaceCoordinators; set != nil {
+		if next.HasCatalogVersion(wire.CatalogVersion5) {
+			next.IntendedReplicaCount = set.IntendedReplicaCount
+		}
 		if err := next.ReplaceCoordinators(set.Addresses, set.ReplicaCount); err != nil {
 			return reject(link.CodeInvalid, "%v", err)
 		}

@@ -154,6 +154,34 @@ func TestRestoreIncludesSurvivingCoordinator(t *testing.T) {
 }
 
 // Half of the coordinators are gone, and the others take all groups.
+// restoreOnOneAndAddTwo restores three coordinators on the first, adds two others, and requires expectedCount voters in each group.
+func (c testCluster) restoreOnOneAndAddTwo(expectedCount int, restoreFlags ...string) {
+	c.T.Helper()
+	c.ApplyToNodes(c.WipeNode, c.coordinators[1:]...)
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, append([]string{"restore", "--coordinators", c.getAddresses(c.coordinators[0])[0]}, restoreFlags...)...)
+	for range 2 {
+		address, _ := c.startServer("coordinator")
+		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "coordinators", "add", address)
+	}
+	for groupID, members := range c.updateDirectory(&wire.UpdateDirectoryRequest{}).Groups {
+		if len(members.Voters) != expectedCount {
+			c.T.Fatalf("group %d has the voters %v; expected %d", groupID, members.Voters, expectedCount)
+		}
+	}
+}
+
+func TestAddedCoordinatorsRaiseReplicaCountThatRestoreLowered(t *testing.T) {
+	c := startCluster(t, useThreeOfEachServer)
+	contents := c.putObjects(namedContents{}, 6)
+	c.restoreOnOneAndAddTwo(3)
+	c.ApplyToNodes(c.KillNode, c.coordinators[0])
+	c.requireObjects(contents)
+}
+
+func TestAddedCoordinatorsKeepChosenReplicaCount(t *testing.T) {
+	startCluster(t, useThreeOfEachServer).restoreOnOneAndAddTwo(1, "--replicas=1")
+}
+
 func TestRestoreOnSurvivorsSpreadsGroups(t *testing.T) {
 	c := startCluster(t, func(options *localcluster.Options) { options.CoordinatorCount, options.Settings.ShardCount = 6, 17 })
 	contents, survivors := c.putObjects(namedContents{}, 6), c.getAddresses(c.coordinators[3:]...)

@@ -323,6 +323,9 @@ type Directory struct {
 	RestoredSources []string `protobuf:"bytes,460,rep,name=restored_sources,json=restoredSources,proto3" json:"restored_sources,omitempty"`
 	// The standalone log stores, at which a restore continues its search. It needs catalog version 5.
 	LogStoreAddresses []string `protobuf:"bytes,461,rep,name=log_store_addresses,json=logStoreAddresses,proto3" json:"log_store_addresses,omitempty"`
+	// The settings.replica_count that a restore has lowered for lack of coordinators, or zero. Added coordinators raise the
+	// setting up to it. It needs catalog version 5.
+	IntendedReplicaCount uint32 `protobuf:"varint,780,opt,name=intended_replica_count,json=intendedReplicaCount,proto3" json:"intended_replica_count,omitempty"`
 	// Replaces settings.retention_ms for the buckets with these names, which need not exist.
 	BucketRetentionMs map[string]int64 `protobuf:"bytes,150,rep,name=bucket_retention_ms,json=bucketRetentionMs,proto3" json:"bucket_retention_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The most that BucketUsage may sum to, for the buckets with these names, which need not exist.
@@ -527,6 +530,13 @@ func (x *Directory) GetLogStoreAddresses() []string {
 		return x.LogStoreAddresses
 	}
 	return nil
+}
+
+func (x *Directory) GetIntendedReplicaCount() uint32 {
+	if x != nil {
+		return x.IntendedReplicaCount
+	}
+	return 0
 }
 
 func (x *Directory) GetBucketRetentionMs() map[string]int64 {
@@ -1337,11 +1347,13 @@ func (x *QuotaChange) GetQuotaBytes() int64 {
 }
 
 type CoordinatorSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	ReplicaCount  uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Addresses    []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// As in Directory.
+	IntendedReplicaCount uint32 `protobuf:"varint,780,opt,name=intended_replica_count,json=intendedReplicaCount,proto3" json:"intended_replica_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CoordinatorSet) Reset() {
@@ -1384,6 +1396,13 @@ func (x *CoordinatorSet) GetAddresses() []string {
 func (x *CoordinatorSet) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *CoordinatorSet) GetIntendedReplicaCount() uint32 {
+	if x != nil {
+		return x.IntendedReplicaCount
 	}
 	return 0
 }
@@ -1796,7 +1815,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xa0\x10\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xd7\x10\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1822,7 +1841,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x15suspended_credentials\x18\x82\x01 \x03(\v2\x19.holdfast.wire.CredentialR\x14suspendedCredentials\x12-\n" +
 	"\x12restored_backup_ms\x18\x83\x01 \x01(\x03R\x10restoredBackupMs\x12*\n" +
 	"\x10restored_sources\x18\xcc\x03 \x03(\tR\x0frestoredSources\x12/\n" +
-	"\x13log_store_addresses\x18\xcd\x03 \x03(\tR\x11logStoreAddresses\x12`\n" +
+	"\x13log_store_addresses\x18\xcd\x03 \x03(\tR\x11logStoreAddresses\x125\n" +
+	"\x16intended_replica_count\x18\x8c\x06 \x01(\rR\x14intendedReplicaCount\x12`\n" +
 	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x12]\n" +
 	"\x12bucket_quota_bytes\x18\xf0\x01 \x03(\v2..holdfast.wire.Directory.BucketQuotaBytesEntryR\x10bucketQuotaBytes\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
@@ -1926,10 +1946,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12$\n" +
 	"\vquota_bytes\x18\x02 \x01(\x03H\x00R\n" +
 	"quotaBytes\x88\x01\x01B\x0e\n" +
-	"\f_quota_bytes\"S\n" +
+	"\f_quota_bytes\"\x8a\x01\n" +
 	"\x0eCoordinatorSet\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"~\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x125\n" +
+	"\x16intended_replica_count\x18\x8c\x06 \x01(\rR\x14intendedReplicaCount\"~\n" +
 	"\n" +
 	"Redundancy\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +

@@ -12,7 +12,10 @@ import (
 //
 // Each coordinator that is not a voter of the root group is its learner, so that all have the directory and the uptime
 // history. A removed coordinator stays a learner until it is released, because it needs both while it has replicas.
+//
+// It first raises the replica count toward IntendedReplicaCount, as far as the coordinators allow.
 func (d *Directory) AssignGroups() error {
+	d.Settings.ReplicaCount = max(d.Settings.ReplicaCount, min(d.IntendedReplicaCount, ChooseReplicaCount(len(d.CoordinatorAddresses))))
 	addresses, replicaCount := d.CoordinatorAddresses, int(d.Settings.ReplicaCount)
 	if len(addresses) < replicaCount {
 		return fmt.Errorf("%d replicas need as many coordinators, but there would be %d", replicaCount, len(addresses))
@@ -24,7 +27,7 @@ func (d *Directory) AssignGroups() error {
 			a.previous = append(a.previous, &GroupMembers{Voters: slices.Concat(addresses[start:], addresses[:start])[:replicaCount]})
 		}
 	}
-	a.fillVacancies()
+	a.fillVacancies(replicaCount)
 	for a.moveVoter() {
 	}
 	for a.moveLeader() {
@@ -68,8 +71,8 @@ func (a *assignment) sortAddresses(counts map[string]int) []string {
 	return slices.SortedStableFunc(slices.Values(a.addresses), func(left, right string) int { return cmp.Compare(counts[left], counts[right]) })
 }
 
-// fillVacancies replaces each removed voter with the least loaded coordinator that the group lacks.
-func (a *assignment) fillVacancies() {
+// fillVacancies replaces each removed voter with the least loaded coordinator that the group lacks, and adds voters up to replicaCount.
+func (a *assignment) fillVacancies(replicaCount int) {
 	for _, previous := range a.previous {
 		a.groups = append(a.groups, &GroupMembers{Voters: slices.Clone(previous.Voters)})
 		for _, address := range previous.Voters {
@@ -77,6 +80,7 @@ func (a *assignment) fillVacancies() {
 		}
 	}
 	for _, group := range a.groups {
+		group.Voters = append(group.Voters, make([]string, max(replicaCount-len(group.Voters), 0))...)
 		for index, voter := range group.Voters {
 			if !slices.Contains(a.addresses, voter) {
 				candidates := slices.DeleteFunc(a.sortAddresses(a.voterCounts), func(address string) bool { return slices.Contains(group.Voters, address) })
