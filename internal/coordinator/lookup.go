@@ -59,6 +59,12 @@ func (c *coordinator) lookUpFile(ctx context.Context, request *wire.LookupReques
 	if err := leader.ConfirmFileAbsence(request.FileId); err != nil {
 		return nil, err
 	}
+	// A delete by hash covers such copies too.
+	if !request.PrecedesDelete {
+		if err := leader.CheckLateCopies(request.FileId); err != nil {
+			return nil, err
+		}
+	}
 	// A recovery may have recorded the file, and ended, since the first read.
 	return c.readLocation(group, request.FileId)
 }

@@ -77,7 +77,7 @@ func (g *Gateway) deleteFile(ctx context.Context, sha256 [32]byte, isBegun bool)
 // deleted covers the generations that this call or an earlier one deleted.
 func (g *Gateway) deleteCurrentVersion(ctx context.Context, shard *shardclient.Shard, id crypt.FileID, isBegun bool) (found bool, deleted []*wire.Tombstone, err error) {
 	// The purge of a begun delete's last version has removed the file's record.
-	lookup := &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true, AcceptsUnconfirmedAbsence: isBegun}
+	lookup := &wire.LookupRequest{Shard: shard.Index, FileId: id[:], Linearizable: true, AcceptsUnconfirmedAbsence: isBegun, PrecedesDelete: true}
 	current, err := wire.Lookup.Call(ctx, shard.GetLeader(), lookup)
 	if err != nil {
 		return false, nil, err

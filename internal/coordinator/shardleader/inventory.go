@@ -36,6 +36,7 @@ type reconciler struct {
 	failedRechecks sync.Map
 	// peersWithKeptFiles has the IDs of the peers whose running inventory has kept a dead generation.
 	peersWithKeptFiles sync.Map
+	lateCopies         lateCopyTable
 }
 
 // readBacks is the copies that a peer lists, and that count only once it has returned them.
@@ -109,7 +110,7 @@ func (r *reconciler) recordInventory(ctx context.Context, peerID uint64, volumeI
 		return readBacks{}, err
 	}
 	r.discardEndedTransfers(ctx, peerID, response.StagedPlacements)
-	if err = errors.Join(r.removeDeadCopies(ctx, peerID, stored), r.removeBlockedCopies(ctx, peerID, stored)); err != nil {
+	if err = errors.Join(r.removeDeadCopies(ctx, peerID, stored), r.removeBlockedCopies(ctx, peerID, stored), r.listLateCopies(ctx, peerID, listed)); err != nil {
 		err = fmt.Errorf("%w: %w", errFalseInventory, err)
 	}
 	return readBacks{peerID, rechecks, claims}, err

@@ -86,8 +86,10 @@ type LookupRequest struct {
 	Linearizable bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	// True reports a file without a record as absent even while the catalog may lack files, for a delete that is already decided.
 	AcceptsUnconfirmedAbsence bool `protobuf:"varint,4,opt,name=accepts_unconfirmed_absence,json=acceptsUnconfirmedAbsence,proto3" json:"accepts_unconfirmed_absence,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// True reports a file as absent after the end of a recovery even if a peer has an unrecorded copy.
+	PrecedesDelete bool `protobuf:"varint,780,opt,name=precedes_delete,json=precedesDelete,proto3" json:"precedes_delete,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -144,6 +146,13 @@ func (x *LookupRequest) GetLinearizable() bool {
 func (x *LookupRequest) GetAcceptsUnconfirmedAbsence() bool {
 	if x != nil {
 		return x.AcceptsUnconfirmedAbsence
+	}
+	return false
+}
+
+func (x *LookupRequest) GetPrecedesDelete() bool {
+	if x != nil {
+		return x.PrecedesDelete
 	}
 	return false
 }
@@ -1784,12 +1793,13 @@ var File_wire_shard_proto protoreflect.FileDescriptor
 
 const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"\xa8\x01\n" +
+	"\x10wire/shard.proto\x12\rholdfast.wire\x1a\x10wire/names.proto\x1a\x0fwire/peer.proto\"\xd2\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\"\n" +
 	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12>\n" +
-	"\x1baccepts_unconfirmed_absence\x18\x04 \x01(\bR\x19acceptsUnconfirmedAbsenceJ\x04\b(\x10)\"\xba\x03\n" +
+	"\x1baccepts_unconfirmed_absence\x18\x04 \x01(\bR\x19acceptsUnconfirmedAbsence\x12(\n" +
+	"\x0fprecedes_delete\x18\x8c\x06 \x01(\bR\x0eprecedesDeleteJ\x04\b(\x10)\"\xba\x03\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\x06R\bvolumeId\x12,\n" +
