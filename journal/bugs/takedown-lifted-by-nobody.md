@@ -30,6 +30,9 @@ Letting a lift override a later number with the same `start`: a client's repetit
 **A retry with the original idempotency key** of a takedown from before the loss is no repetition while that key is on record: it removes nothing, and returns the current receipt. That can no longer be a lift that nobody made.
 On real processes, 24 such retries after a client's lift returned `lifted` and kept the later uploads, and 24 after a mixed loss returned the blocking state.
 
+**Removals on record.** A model tester then restored two backups out of order, and lost 10 of 10 later uploads: a restored takedown was exempt from the [postponement of a restored state's removals](abandoned-backup-removes-later-upload.md).
+It no longer is, so its offline holders keep their copies for that time, or until a repetition (`TestInheritedTakedownPostponesRemovalUntilItIsRepeated`).
+
 **Tests.** `TestInheritedTakedownBlocksRecordedFile`, `TestRenumberedTakedownKeepsNameOfUnrecordedFile` and `TestRepeatedTakedownAtEarlierGatewayAfterLossRemovesCopies` were expected failures.
 The second now takes the renumbered state from a real file's shard. The third requires a refusal, because an earlier gateway's repetition cannot be told from a resumption.
 `TestSuspendedTakedownHidesFileAndKeepsNameUntilLift` is new, like `TestUpgradeDoesNotRestartTakedownRequestedSinceLoss` and `TestUpgradeAfterFinishedRecoveryResumesOnlyListedTakedowns`. The tests that expected the lift require the block.

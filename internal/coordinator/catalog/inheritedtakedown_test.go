@@ -90,6 +90,28 @@ func TestInheritedTakedownBlocksRecordedFile(t *testing.T) {
 	}
 }
 
+// An abandoned history may have lifted the takedown, and acknowledged the dead generation again.
+func TestInheritedTakedownPostponesRemovalUntilItIsRepeated(t *testing.T) {
+	shard := openTestShard(t)
+	defer shard.close()
+	shard.raiseVersion(wire.CatalogVersion5)
+	requireRecoverable := func(expected bool) {
+		t.Helper()
+		actual, err := shard.MayBeRecovered(shard.db, makeFileID(1))
+		if requireSuccess(t, err); actual != expected {
+			t.Errorf("MayBeRecovered is %t with {%v}; expected %t", actual, shard.readTakedown(), expected)
+		}
+	}
+	shard.upload(makeFileID(1), 1, "")
+	shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE)
+	shard.restore(time.Now())
+	requireRecoverable(true)
+	inherited := shard.setTakedown(1, wire.Takedown_STAGE_COMPLETE).Takedown
+	requireRecoverable(true)
+	shard.commitTakedown(&wire.SetTakedown{Takedown: inherited, IsRequested: true})
+	requireRecoverable(false)
+}
+
 func TestUpgradeDoesNotRestartTakedownRequestedSinceLoss(t *testing.T) {
 	shard := openTestShard(t)
 	defer shard.close()

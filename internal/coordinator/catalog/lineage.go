@@ -122,12 +122,10 @@ func (s *Shard) ListReopenableGenerations(volumeID uint64) seqset.Set {
 	return ""
 }
 
-// MayBeRecovered reports whether holdfast recover would record a copy of a file whose dead generation is reopened.
+// MayBeRecovered reports whether holdfast recover would record a copy of a file whose dead generation is reopened. An inherited
+// takedown may yet be lifted, and one that a client has requested since the loss is a delete.
 func (s *Shard) MayBeRecovered(reader pebble.Reader, fileID []byte) (bool, error) {
 	if isDeleted, err := IsDeletedSinceRollback(reader, s.GetMeta(), fileID); isDeleted || err != nil {
-		return false, err
-	}
-	if record, err := ReadTakedown(reader, fileID); record.GetTakedown().IsBlocking() || err != nil {
 		return false, err
 	}
 	file, err := ReadFile(reader, fileID)
