@@ -7,6 +7,7 @@ The first run was stopped after seed 12, so that the others had the stricter che
 | --- | --- | --- | --- | --- |
 | `9dc40cd5` | 1 to 12 | 121, 124, 149, 271, 247, 286, 243, 242, 348, 259, 273, 259 | 17.1 million | None |
 | `2ec18237` with `ff3dd770` and `a8bd10ae` | 13 to 21 | 201, 445, 196, 268, 253, 199, 195, 262, 304 | 13.9 million | **One of `repair-storm`, in seed 14:** [a delayed write](bugs/delayed-repair-write-adds-copy.md) |
+| `6989be73` with the fix of that write, `28d68183` | 5, 7 and 14 again | 225, 270, 240 | 6.6 million | None. A seed does not fix the timing, so that does not show the fix. |
 
 No file was lost, and no answer was wrong. [The fourth release's failures](make-check-with-new-features.md#open-failures) of `copy-limit` and `delete-visible` did not recur.
 
