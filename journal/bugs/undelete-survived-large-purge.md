@@ -6,7 +6,18 @@
 
 **Fix.** The key's record of recent changes has the highest such ID. Neither an undelete nor the removal of a later version makes a version up to it the object. The tester's script then had 404 in 8 of 8 races.
 
-**Test.** `TestVersionsOfUnfinishedPurgeBecomeNoObject` fails without the fix.
+That left three gaps. Listings, reads and S3 copies by version ID found those versions until the purge reached them, in 5 of 5 races on real processes. They stayed if the gateway was killed.
+And by the code, a slow multipart completion could get its suggested ID below the bound, so that the purge would remove a version that was written after it.
 
-**Cost.** An undelete of such a version gets 503 while the shard still has it. If the purge is interrupted and not repeated, that lasts one to two hours, after which its versions are ordinary ones again.
-By the code, listings, and reads and S3 copies by version ID, still find those versions until the purge has reached them.
+- Scans for clients skip the versions up to the bound, and no new version gets such an ID.
+- The first command adds an entry to the index by expiry, with which the leader finishes the purge after 10 s. Skipping alone would have hidden content that nobody removes.
+
+With 1,100 versions, all 7 races then found nothing, and the 844 versions that a killed gateway left were gone after 14 s.
+A purge of all versions in one command was rejected, because a key can have millions.
+
+**Takedowns** also remove 256 names at a time, but record the block first. It refuses every new name, and a lift is refused until no name is left. That is by the code: a script with 2,100 names found no violation, but its requests came after the removal.
+
+**Tests.** `TestVersionsOfUnfinishedPurgeBecomeNoObject`, `TestScansSkipVersionsOfUnfinishedPurge`, `TestExpiryFinishesPurgeAndKeepsLaterVersions`, `TestRemovalNeedsNoHoldOfPurgedVersion`, `TestInterruptedLargePurgeLeavesOnlyLaterVersions`.
+
+**Cost.** A scan of versions takes a snapshot and one more read, and up to three more for each record while its shard has such a purge. It needs catalog version 5, and gateways of the fourth release do not skip.
+Until the purge ends, its versions count as usage and are readable by hash. If it takes over 10 s, the leader releases some references in the background, which can end shortly after the answer.

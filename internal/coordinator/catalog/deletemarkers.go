@@ -78,7 +78,7 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 	if log.isChangedInSilence(objectKey, change, current) {
 		return wire.NameResult_STATUS_CHANGED_IN_SILENCE
 	}
-	if t.uncoversUnheldVersion(change, current) {
+	if t.uncoversUnheldVersion(change, current, log) {
 		return wire.NameResult_STATUS_VERSION_NOT_HELD
 	}
 	switch version := t.findVersion(change.Bucket, change.Key, id); {
@@ -105,7 +105,7 @@ func (t *shardTransaction) removeVersion(change *wire.ChangeName, current *wire.
 }
 
 // uncoversUnheldVersion implements wire.ChangeName.Held. current is the key's object, or nil.
-func (t *shardTransaction) uncoversUnheldVersion(change *wire.ChangeName, current *wire.ObjectRecord) bool {
+func (t *shardTransaction) uncoversUnheldVersion(change *wire.ChangeName, current *wire.ObjectRecord, log *changeLog) bool {
 	if change.Held == nil || !t.hasCatalogVersion5() {
 		return false
 	}
@@ -117,7 +117,7 @@ func (t *shardTransaction) uncoversUnheldVersion(change *wire.ChangeName, curren
 	for _, marker := range latest.GetRetention().GetDeleteMarkers() {
 		coveringIDs = append(coveringIDs, marker.VersionId)
 	}
-	return latest != nil && slices.Equal(coveringIDs, []uint64{*change.RemovedVersionId}) &&
+	return latest != nil && !log.isPurged(change, latest.VersionId) && slices.Equal(coveringIDs, []uint64{*change.RemovedVersionId}) &&
 		(!bytes.Equal(held.FileId, latest.FileId) || len(held.Reference) != wire.ReferenceSize || t.isAborted(held.Reference))
 }
 

@@ -48,12 +48,35 @@ func ScanNames(reader pebble.Reader, request *wire.ScanNamesRequest) (*wire.Scan
 	if err := checkNameKey(request.Prefix); err != nil {
 		return page, err
 	}
+	skipsPurged := false
+	if table := wire.NameTable(request.Prefix[0]); request.SkipsPurgedVersions && (table == wire.NameTable_NAME_TABLE_VERSIONS || table == wire.NameTable_NAME_TABLE_DELETED) {
+		// The page and the records of purges must be from one state.
+		if database, isLive := reader.(*pebble.DB); isLive {
+			snapshot := database.NewSnapshot()
+			defer snapshot.Close()
+			reader = snapshot
+		}
+		var err error
+		if skipsPurged, err = hasUnfinishedPurge(reader); err != nil {
+			return page, err
+		}
+	}
 	iterator, err := openNameIterator(reader, request)
 	if err != nil {
 		return page, err
 	}
 	limit, byteCount := min(max(int(request.Limit), 1), maxScanEntries), 0
 	for isValid := iterator.SeekGE(request.Start); isValid; {
+		if skipsPurged {
+			if isPurged, err := isPurgedRecord(reader, iterator.Key(), iterator.Value()); err != nil {
+				return page, errors.Join(err, iterator.Close())
+			} else if isPurged {
+				// The key's later records are its earlier versions.
+				name := wire.ParseRecordKey(iterator.Key())
+				isValid = iterator.SeekGE(wire.ComputePrefixEnd(wire.MakeNameKey(wire.NameTable(request.Prefix[0]), name.Bucket, name.Key, "")))
+				continue
+			}
+		}
 		if page.IsTruncated = len(page.Keys) == limit || byteCount >= maxScanBytes; page.IsTruncated {
 			break
 		}

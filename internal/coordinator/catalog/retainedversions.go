@@ -91,7 +91,7 @@ func (t *shardTransaction) updateVersions(change *wire.ChangeName, current *wire
 // chooseVersionID implements wire.ChangeName.SuggestedVersionId for the successor of current, which may be nil.
 func (t *shardTransaction) chooseVersionID(change *wire.ChangeName, current *wire.ObjectRecord) uint64 {
 	issuedID, suggestedID := t.issueVersionID(change.ProposedMs), change.SuggestedVersionId
-	if suggestedID == 0 || suggestedID > issuedID {
+	if suggestedID == 0 || suggestedID > issuedID || t.openChangeLog(false).isPurged(change, suggestedID) {
 		return issuedID
 	}
 	if current == nil {
@@ -168,15 +168,28 @@ func (t *shardTransaction) hasRestoredVersion(change *wire.ChangeName) bool {
 // purgeKey purges the latest maxPurgedVersions of a change's key.
 func (t *shardTransaction) purgeKey(change *wire.ChangeName, result *wire.NameResult) {
 	t.purgeHistory(change.Bucket, change.Key, nil)
-	prefix := wire.MakeVersionPrefix(change.Bucket, change.Key)
-	page, name := t.scanNames(prefix, maxPurgedVersions), &wire.VersionName{Bucket: change.Bucket, Key: change.Key}
+	if unpurged := t.purgeVersionsUpTo(&wire.VersionName{Bucket: change.Bucket, Key: change.Key, VersionId: math.MaxUint64}, result); unpurged != nil {
+		result.UnpurgedVersionId = &unpurged.VersionId
+		t.schedulePurge(unpurged)
+	}
+}
+
+// purgeVersionsUpTo purges a key's latest maxPurgedVersions up to latest. It returns the bound of those that it leaves, or nil.
+func (t *shardTransaction) purgeVersionsUpTo(latest *wire.VersionName, result *wire.NameResult) *wire.VersionName {
+	page, err := ScanNames(t.batch, &wire.ScanNamesRequest{
+		Prefix: wire.MakeVersionPrefix(latest.Bucket, latest.Key), Start: wire.MakeVersionKey(latest.Bucket, latest.Key, latest.VersionId), Limit: maxPurgedVersions,
+	})
+	t.fail(err)
+	name := &wire.VersionName{Bucket: latest.Bucket, Key: latest.Key}
 	for _, key := range page.Keys {
 		name.VersionId = wire.GetVersionID(key)
 		t.purgeVersion(name, result)
 	}
-	if page.IsTruncated {
-		result.UnpurgedVersionId = new(name.VersionId - 1)
+	if !page.IsTruncated {
+		return nil
 	}
+	name.VersionId--
+	return name
 }
 
 // purgeVersion is expireVersion, and also removes the version's history records.
@@ -246,13 +259,19 @@ func (t *shardTransaction) expireVersions(clockMs int64, result *wire.NameResult
 		}
 		name := &wire.VersionName{}
 		t.fail(proto.Unmarshal(iterator.Value(), name))
-		expired, expiryKeys = append(expired, name), append(expiryKeys, slices.Clone(iterator.Key()))
+		// A purge is the last entry of its command, and may need further ones.
+		if expired, expiryKeys = append(expired, name), append(expiryKeys, slices.Clone(iterator.Key())); name.IsPurge {
+			break
+		}
 	}
 	t.fail(iterator.Close())
 	for index, name := range expired {
-		if name.IsHistory {
+		switch {
+		case name.IsHistory:
 			t.expireHistory(expiryKeys[index], name)
-		} else {
+		case name.IsPurge:
+			t.resumePurge(expiryKeys[index], name, result)
+		default:
 			t.expireVersion(name, result)
 		}
 	}

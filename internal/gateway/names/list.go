@@ -141,7 +141,7 @@ func scanShards(ctx context.Context, shards []*shard, request *wire.ScanNamesReq
 		group.Go(func() (err error) {
 			pages[index], err = shard.scanPage(ctx, &wire.ScanNamesRequest{
 				Shard: shard.index, Prefix: request.Prefix, Start: request.Start, Delimiter: request.Delimiter, Limit: uint32(limit),
-				IncludesObjects: request.IncludesObjects,
+				IncludesObjects: request.IncludesObjects, SkipsPurgedVersions: true,
 			})
 			return err
 		})

@@ -151,7 +151,7 @@ func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) 
 }
 
 func (s *shard) newVersionScan(name Name, limit uint32) *wire.ScanNamesRequest {
-	return &wire.ScanNamesRequest{Shard: s.index, Prefix: wire.MakeVersionPrefix(name.Bucket, name.Key), IncludesObjects: true, Limit: limit}
+	return &wire.ScanNamesRequest{Shard: s.index, Prefix: wire.MakeVersionPrefix(name.Bucket, name.Key), IncludesObjects: true, SkipsPurgedVersions: true, Limit: limit}
 }
 
 var errStopScan = errors.New("the scan has found its record")

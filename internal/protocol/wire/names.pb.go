@@ -2552,7 +2552,8 @@ type RecentChange struct {
 	ConnectionId uint64 `protobuf:"fixed64,5,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
 	// With connection_id, the value of operation_ms before that connection's consecutive changes.
 	PrecedingOperationMs int64 `protobuf:"varint,6,opt,name=preceding_operation_ms,json=precedingOperationMs,proto3" json:"preceding_operation_ms,omitempty"`
-	// The highest NameResult.unpurged_version_id. No version up to it becomes the object again. It needs catalog version 5.
+	// The highest NameResult.unpurged_version_id. The versions up to it count as absent, and no new one gets such an ID.
+	// It needs catalog version 5.
 	PurgedVersionId uint64 `protobuf:"fixed64,7,opt,name=purged_version_id,json=purgedVersionId,proto3" json:"purged_version_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -3376,8 +3377,10 @@ type ScanNamesRequest struct {
 	IncludesObjects bool `protobuf:"varint,260,opt,name=includes_objects,json=includesObjects,proto3" json:"includes_objects,omitempty"`
 	// For NAME_TABLE_BUCKETS: a ScanNamesResponse.table_version. If the table still has it, the response has no keys.
 	KnownTableVersion uint64 `protobuf:"fixed64,520,opt,name=known_table_version,json=knownTableVersion,proto3" json:"known_table_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For NAME_TABLE_VERSIONS and NAME_TABLE_DELETED: omits the versions up to their key's RecentChange.purged_version_id.
+	SkipsPurgedVersions bool `protobuf:"varint,521,opt,name=skips_purged_versions,json=skipsPurgedVersions,proto3" json:"skips_purged_versions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScanNamesRequest) Reset() {
@@ -3457,6 +3460,13 @@ func (x *ScanNamesRequest) GetKnownTableVersion() uint64 {
 		return x.KnownTableVersion
 	}
 	return 0
+}
+
+func (x *ScanNamesRequest) GetSkipsPurgedVersions() bool {
+	if x != nil {
+		return x.SkipsPurgedVersions
+	}
+	return false
 }
 
 type ScanNamesResponse struct {
@@ -4018,7 +4028,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.holdfast.wire.NameCursorR\x06cursor\x12:\n" +
 	"\vleader_time\x18\x03 \x01(\v2\x19.holdfast.wire.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersionJ\x04\b(\x10)\"\xed\x01\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersionJ\x04\b(\x10)\"\xa2\x02\n" +
 	"\x10ScanNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
@@ -4026,7 +4036,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\tdelimiter\x18\x04 \x01(\fR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12*\n" +
 	"\x10includes_objects\x18\x84\x02 \x01(\bR\x0fincludesObjects\x12/\n" +
-	"\x13known_table_version\x18\x88\x04 \x01(\x06R\x11knownTableVersionJ\x04\b\x06\x10\a\"\x8e\x01\n" +
+	"\x13known_table_version\x18\x88\x04 \x01(\x06R\x11knownTableVersion\x123\n" +
+	"\x15skips_purged_versions\x18\x89\x04 \x01(\bR\x13skipsPurgedVersionsJ\x04\b\x06\x10\a\"\x8e\x01\n" +
 	"\x11ScanNamesResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +

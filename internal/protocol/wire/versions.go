@@ -55,8 +55,10 @@ func MakeHistoryKey(bucket, key string, historyID uint64) []byte {
 	return binary.BigEndian.AppendUint64(MakeHistoryPrefix(bucket, key), ^historyID)
 }
 
-// HasExpiries reports whether the shard has a retained version or a history record.
-func (s *VersionState) HasExpiries() bool { return s.GetCount() > 0 || s.GetHistoryCount() > 0 }
+// HasExpiries reports whether the shard has a retained version, a history record or an unfinished purge.
+func (s *VersionState) HasExpiries() bool {
+	return s.GetCount() > 0 || s.GetHistoryCount() > 0 || s.GetUnfinishedPurgeCount() > 0
+}
 
 // GetVersionID returns the ID in a key of NAME_TABLE_VERSIONS.
 func GetVersionID(versionKey []byte) uint64 {

@@ -31,7 +31,9 @@ type VersionName struct {
 	// As in ObjectRecord.
 	VersionId uint64 `protobuf:"fixed64,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// In the index by expiry: version_id is a VersionRetention.history_id.
-	IsHistory     bool `protobuf:"varint,4,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
+	IsHistory bool `protobuf:"varint,4,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
+	// In the index by expiry: a purge covers the key's versions up to version_id. It needs catalog version 5.
+	IsPurge       bool `protobuf:"varint,5,opt,name=is_purge,json=isPurge,proto3" json:"is_purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *VersionName) GetVersionId() uint64 {
 func (x *VersionName) GetIsHistory() bool {
 	if x != nil {
 		return x.IsHistory
+	}
+	return false
+}
+
+func (x *VersionName) GetIsPurge() bool {
+	if x != nil {
+		return x.IsPurge
 	}
 	return false
 }
@@ -331,7 +340,7 @@ type VersionState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The retention clock: the sum of the monotonic time that the shard's leaders have recorded.
 	ClockMs int64 `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	// No version has a lower expiry_clock_ms. It is meaningless while both counts are zero.
+	// No version has a lower expiry_clock_ms. It is meaningless while the index by expiry is empty.
 	NextExpiryClockMs int64  `protobuf:"varint,2,opt,name=next_expiry_clock_ms,json=nextExpiryClockMs,proto3" json:"next_expiry_clock_ms,omitempty"`
 	LastVersionId     uint64 `protobuf:"fixed64,3,opt,name=last_version_id,json=lastVersionId,proto3" json:"last_version_id,omitempty"`
 	Count             int64  `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
@@ -341,8 +350,10 @@ type VersionState struct {
 	HistoryCount int64 `protobuf:"varint,6,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
 	// The rows of NAME_TABLE_PENDING_MOVES.
 	PendingMoveCount int64 `protobuf:"varint,7,opt,name=pending_move_count,json=pendingMoveCount,proto3" json:"pending_move_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The entries of the index by expiry that have VersionName.is_purge.
+	UnfinishedPurgeCount int64 `protobuf:"varint,8,opt,name=unfinished_purge_count,json=unfinishedPurgeCount,proto3" json:"unfinished_purge_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *VersionState) Reset() {
@@ -420,6 +431,13 @@ func (x *VersionState) GetHistoryCount() int64 {
 func (x *VersionState) GetPendingMoveCount() int64 {
 	if x != nil {
 		return x.PendingMoveCount
+	}
+	return 0
+}
+
+func (x *VersionState) GetUnfinishedPurgeCount() int64 {
+	if x != nil {
+		return x.UnfinishedPurgeCount
 	}
 	return 0
 }
@@ -983,14 +1001,15 @@ var File_wire_versions_proto protoreflect.FileDescriptor
 
 const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/versions.proto\x12\rholdfast.wire\"u\n" +
+	"\x13wire/versions.proto\x12\rholdfast.wire\"\x90\x01\n" +
 	"\vVersionName\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x03 \x01(\x06R\tversionId\x12\x1d\n" +
 	"\n" +
-	"is_history\x18\x04 \x01(\bR\tisHistory\"\xac\x03\n" +
+	"is_history\x18\x04 \x01(\bR\tisHistory\x12\x19\n" +
+	"\bis_purge\x18\x05 \x01(\bR\aisPurge\"\xac\x03\n" +
 	"\x10VersionRetention\x12\x19\n" +
 	"\bended_ms\x18\x01 \x01(\x03R\aendedMs\x12\x1d\n" +
 	"\n" +
@@ -1015,7 +1034,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"created_ms\x18\x02 \x01(\x03R\tcreatedMs\x12\x1f\n" +
 	"\vis_deletion\x18\x03 \x01(\bR\n" +
-	"isDeletion\"\x81\x02\n" +
+	"isDeletion\"\xb7\x02\n" +
 	"\fVersionState\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12/\n" +
 	"\x14next_expiry_clock_ms\x18\x02 \x01(\x03R\x11nextExpiryClockMs\x12&\n" +
@@ -1023,7 +1042,8 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12#\n" +
 	"\rhistory_count\x18\x06 \x01(\x03R\fhistoryCount\x12,\n" +
-	"\x12pending_move_count\x18\a \x01(\x03R\x10pendingMoveCount\"\xbe\x01\n" +
+	"\x12pending_move_count\x18\a \x01(\x03R\x10pendingMoveCount\x124\n" +
+	"\x16unfinished_purge_count\x18\b \x01(\x03R\x14unfinishedPurgeCount\"\xbe\x01\n" +
 	"\x0fRestoredVersion\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\x06R\tversionId\x12\x1b\n" +
