@@ -19,3 +19,11 @@ The tester's script then had no 403 in 406 overwrites.
 
 **Cost.** The read of the replaced object shares no call with other reads. In a bucket with moved objects, a refusal reads all shards twice, and waits for a release, of which a shard has one in 50 ms.
 Until the coordinators are upgraded, they take no snapshot. By the code, a 403 is still possible if a whole move to the key, and that object's end, fall between the two readings.
+
+## Overwrites of other keys
+
+**Open.** A model tester had eight clients move and overwrite their own objects, and a ninth fill the remaining space. 6 to 40% of its uploads got 403, before and after the fix.
+The overwrite of a moved object counts in its name's shard one command before its charge ends in another, and `checkReplacement` waits only for the release of its own shard.
+
+No fix was built. A release in every shard does not suffice, because the next overwrite can begin before the next reading. A refusal would need two equal readings around it, which a busy bucket never has, or a count of the locked charges' bytes in each shard.
+`TestWriteFitsBesideOverwriteOfOtherMovedObject` is the expected failure.

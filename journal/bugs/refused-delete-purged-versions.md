@@ -32,5 +32,15 @@ The tester's fuzzer still had one in 864: all attempts got 409, beside a refused
 (`TestBegunDeleteIsNotRefusedForLaterUploadOfItsFile`). It then had no wrong result in 1,590 races.
 `TestRemovalOfTwoVersionsRestoresNoContentOfBegunDelete`, `TestRemovalUncoversOnlyHeldVersion` and `TestBegunDeleteDefersReferencesAndYieldsToUpload` fail without the fixes.
 
-The 503 follows the command's deadline, and so takes 5.5 s; 10 of the 341 races had one. After a gateway's crash in a delete, copies of that content wait out the minute even if it was uploaded again.
-A gateway of the fourth release names no hold. A delete that is retried after that minute can still get 409 although it has purged versions.
+The 503 follows the command's deadline, and so takes 5.5 s; 10 of the 341 races had one. A gateway of the fourth release names no hold.
+
+## Interrupted deletes, copies and attaches
+
+A further model tester showed a regression of that fix: after an interrupted delete, copies and moves of a newly uploaded name got 503 for a minute. A new reference now passes if its source's is later than the decision, and an upload has followed that.
+The delete's retry also got 409, although it had purged 1,024 of 2,000 versions. If an upload has followed its recorded decision, it now purges the earlier versions and succeeds (`TestUploadAfterInterruptedDeleteByHashIsUsableAndOutlastsItsRetry`).
+By the code, a part copy still waits out the minute, and the retry still gets 409 if a version was undeleted after that minute.
+
+A copy of a retained version could also succeed beside a delete that got 204, once a refused upload had stored the file again. It now reads the version again after it has its reference, which costs one read (`TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain`).
+
+**Open.** An `attach` reads the file and then uploads it, so it can store content again that a concurrent delete has removed: 214 of 748 races had 204 and 200. No fix was built.
+Its commit would have to require the generation that it read, which a replacement of lost copies changes too. `TestAttachmentBesideDeleteByHashIsAtomic` is the expected failure.

@@ -4,7 +4,10 @@ package catalog
 // purges them, and ends here afterwards. No name is ever without its file, so an interrupted delete needs no recovery.
 
 import (
+	"crypto/sha256"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -33,6 +36,16 @@ func (t *shardTransaction) beginFileDelete(command *wire.BeginFileDelete) *wire.
 
 // makeDecisionKey returns the key under which the change log has the time of a request's wire.BeginFileDelete.
 func makeDecisionKey(requestKey []byte) []byte { return makeIDKey(prefixRequest, requestKey) }
+
+// FindFollowedDecision implements wire.InspectDeleteResponse.FollowedDecisionMs.
+func FindFollowedDecision(reader pebble.Reader, file *catalogpb.FileRecord, requestKey []byte) (int64, error) {
+	if len(requestKey) == 0 || file.DeleteBegunMs != 0 && !file.IsUploadedAfterDelete {
+		return 0, nil
+	}
+	decision, hash := &wire.RecentChange{}, sha256.Sum256(makeDecisionKey(requestKey))
+	_, err := readPeriodRecord(reader, prefixRecentChange, hash[:], decision)
+	return decision.OperationMs, err
+}
 
 // isWithinDeferral takes a begunMs of zero for no delete.
 func isWithinDeferral(begunMs, timeMs int64) bool {

@@ -32,7 +32,7 @@ func makeReleasedKey(reference []byte) []byte {
 }
 
 func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
-	result, isNewReference := &wire.NameResult{}, command.GetIsNewReference()
+	result, isNewReference, sourceMs := &wire.NameResult{}, command.GetIsNewReference(), command.GetSourceReferenceMs()
 	switch command := command.GetCommand().(type) {
 	case *wire.NameCommand_SetBucket:
 		result = t.setBucketOnce(command.SetBucket)
@@ -55,7 +55,8 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 			result.Status = wire.NameResult_STATUS_NO_FILE
 		case isNewReference && t.isReferenceRemoved(reference):
 			result.Status = wire.NameResult_STATUS_EXPIRED
-		case isDeferredByDelete(file, wire.GetReferenceTime(reference)):
+		// The name of an upload that has followed the delete is none of its versions.
+		case isDeferredByDelete(file, wire.GetReferenceTime(reference)) && (!file.IsUploadedAfterDelete || sourceMs <= file.DeleteBegunMs):
 			result.Status = wire.NameResult_STATUS_FILE_DELETING
 		default:
 			t.addReference(fileID, file, reference)

@@ -39,6 +39,9 @@ func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDe
 		if file.State == catalogpb.FileRecord_STATE_COMMITTED {
 			response.VolumeId, response.Generation, response.ReferenceVersion = file.VolumeId, file.Generation, file.ReferenceVersion
 		}
+		if err == nil {
+			response.FollowedDecisionMs, err = catalog.FindFollowedDecision(reader, file, request.RequestKey)
+		}
 		if request.ListsReferences && err == nil {
 			response.References, err = catalog.ListReferencesBefore(reader, request.FileId, math.MaxInt64)
 		}

@@ -3,11 +3,17 @@
 package namechanges
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -15,14 +21,14 @@ import (
 )
 
 // interruptFileDelete stands for a gateway that stops after the decision of a delete by hash, and before the purge of its versions.
-func (c testCluster) interruptFileDelete(content []byte) {
+func (c testCluster) interruptFileDelete(ctx context.Context, content []byte) {
 	cluster := &interceptingCluster{
 		Cluster: c.Client(), isPartitioned: true, matches: func(command *wire.NameCommand) bool { return command.GetPurgeVersions() != nil },
 		intercept: func(func() (link.Response, error)) (link.Response, error) {
 			return link.Response{}, link.Errorf(link.CodeInvalid, "the gateway has stopped")
 		},
 	}
-	if err := c.openStore(cluster).DeleteFile(c.T.Context(), sha256.Sum256(content)); err == nil || !cluster.hasIntercepted.Load() {
+	if err := c.openStore(cluster).DeleteFile(ctx, sha256.Sum256(content)); err == nil || !cluster.hasIntercepted.Load() {
 		c.T.Fatalf("the delete returned %v; expected a failure at its purge", err)
 	}
 }
@@ -41,25 +47,25 @@ func TestRemovalOfTwoVersionsRestoresNoContentOfBegunDelete(t *testing.T) {
 	cluster := &interceptingCluster{Cluster: c.Client(), matches: isNameChange, intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
 		_, err := store.RemoveVersion(t.Context(), name, versionIDs[2])
 		c.Require(err)
-		c.interruptFileDelete(content)
+		c.interruptFileDelete(t.Context(), content)
 		return deliver()
 	}}
 	if _, err := c.openStore(cluster).RemoveVersion(t.Context(), name, versionIDs[1]); !errors.Is(err, gateway.ErrUnavailable) {
 		t.Errorf("during the delete by hash, the removal returned %v; expected %v", err, gateway.ErrUnavailable)
 	}
 	c.requireFileDelete(content)
+	c.waitForDeletion(content)
 	_, err := store.RemoveVersion(t.Context(), name, versionIDs[1])
 	c.Require(err)
 	c.RequireStatus(http.StatusNotFound, http.MethodHead, makeObjectPath(name.Key), nil)
 }
 
 // requireFileDelete accepts a pending delete, which has taken effect in the catalog.
-func (c testCluster) requireFileDelete(content []byte) {
+func (c testCluster) requireFileDelete(content []byte, headers ...string) {
 	c.T.Helper()
-	if response := c.WaitForAnswer(0, http.MethodDelete, makeFilePath(content), nil); response.StatusCode != http.StatusNoContent && response.StatusCode != http.StatusAccepted {
+	if response := c.WaitForAnswer(0, http.MethodDelete, makeFilePath(content), nil, headers...); response.StatusCode != http.StatusNoContent && response.StatusCode != http.StatusAccepted {
 		c.T.Fatalf("the delete by hash has status %d: %s; expected 204", response.StatusCode, response.Body)
 	}
-	c.waitForDeletion(content)
 }
 
 func TestInterruptedWriteDoesNotBlockDeleteByHash(t *testing.T) {
@@ -70,4 +76,64 @@ func TestInterruptedWriteDoesNotBlockDeleteByHash(t *testing.T) {
 	c.RequireStatus(http.StatusConflict, http.MethodDelete, makeFilePath(content), nil)
 	c.deleteObject("source")
 	c.requireFileDelete(content)
+	c.waitForDeletion(content)
+}
+
+func TestUploadAfterInterruptedDeleteByHashIsUsableAndOutlastsItsRetry(t *testing.T) {
+	c, content := startCluster(t), makeContent()
+	c.putObject("earlier", content)
+	c.deleteObject("earlier")
+	c.interruptFileDelete(c.newKeyedContext("delete"), content)
+	time.Sleep(2 * time.Millisecond) // References are dated in milliseconds.
+	c.putObject("later", content)
+	store := c.openStore(c.Client())
+	_, err := store.Copy(t.Context(), names.Name{Bucket: bucket, Key: "later"}, names.Name{Bucket: bucket, Key: "copy"}, names.CopyOptions{})
+	c.Require(err)
+	c.deleteObject("copy")
+
+	c.requireFileDelete(content, "Idempotency-Key", "delete")
+	c.requireContent(makeObjectPath("later"), content)
+	c.RequireStatus(http.StatusNotFound, http.MethodPut, "/v1/buckets/"+bucket+"/undelete/earlier", nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/"+bucket+"/undelete/copy", nil)
+}
+
+// The other name stands for an upload that has stored the file again, and will be refused.
+func TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain(t *testing.T) {
+	c, content, source := startCluster(t), makeContent(), names.Name{Bucket: bucket, Key: "source"}
+	c.putObject(source.Key, content)
+	version, err := c.openStore(c.Client()).Stat(t.Context(), source)
+	c.Require(err)
+	c.deleteObject(source.Key)
+	cluster := &interceptingCluster{
+		Cluster: c.Client(), matches: func(command *wire.NameCommand) bool { return command.GetAddReference() != nil },
+		intercept: func(deliver func() (link.Response, error)) (link.Response, error) {
+			c.requireFileDelete(content)
+			c.putObject("other", content)
+			return deliver()
+		},
+	}
+	if _, err := c.openStore(cluster).Copy(t.Context(), source, names.Name{Bucket: bucket, Key: "copy"}, names.CopyOptions{VersionID: &version.VersionId}); !errors.Is(err, names.ErrNoVersion) {
+		t.Errorf("the copy returned %v; expected %v", err, names.ErrNoVersion)
+	}
+}
+
+func TestAttachmentBesideDeleteByHashIsAtomic(t *testing.T) {
+	c := startCluster(t)
+	var symptom error
+	for trial := 0; trial < 30 && symptom == nil; trial++ {
+		content, statusCode := makeContent(), 0
+		c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/files", content)
+		var requests errgroup.Group
+		requests.Go(func() error {
+			response, err := c.SendRequest(1, http.MethodPut, fmt.Sprintf("%s?attach=%x", makeObjectPath("photo"), sha256.Sum256(content)), nil)
+			statusCode = response.StatusCode
+			return err
+		})
+		deletion, err := c.SendRequest(0, http.MethodDelete, makeFilePath(content), nil)
+		if c.Require(errors.Join(err, requests.Wait())); deletion.StatusCode == http.StatusNoContent && statusCode == http.StatusOK {
+			c.requireContent(makeObjectPath("photo"), content)
+			symptom = errors.New("the delete has status 204, and the attach 200")
+		}
+	}
+	testutil.ExpectIntermittentFailure(t, "an attach stores content again that a concurrent delete by hash has removed", symptom)
 }

@@ -60,7 +60,15 @@ func (s *Store) Copy(ctx context.Context, source, destination Name, options Copy
 		if change.IsNewVersion, change.SuggestedVersionId = options.IsNewVersion, options.SuggestedVersionID; isInPlace {
 			change.Condition = &Condition{Reference: object.Reference, EntityTag: options.Condition.GetEntityTag(), IsAbsent: options.Condition.GetIsAbsent()}
 		}
-		copied, _, err = s.writeObject(ctx, objectWrite{change: change, requestKey: requestKey})
+		write := objectWrite{change: change, requestKey: requestKey}
+		if object.Retention != nil {
+			// A delete by hash may have purged the version, and an upload that will be refused have stored its file again.
+			write.checkSource = func() error {
+				_, err := s.StatVersion(ctx, source, options.VersionID)
+				return err
+			}
+		}
+		copied, _, err = s.writeObject(ctx, write)
 		if isInPlace && errors.Is(err, ErrConditionFailed) {
 			if current, statErr := s.readObject(ctx, source); statErr != nil {
 				return statErr

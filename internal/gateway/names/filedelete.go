@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,6 +73,13 @@ func (d *fileDelete) beginDelete(ctx context.Context) (isBegun bool, err error) 
 		versionCount, _, err := d.listVersions(ctx)
 		if err != nil {
 			return false, err
+		}
+		if versionCount < file.ReferenceCount && file.FollowedDecisionMs != 0 {
+			// The earlier attempt may have purged versions, so this one finishes its work instead of being refused.
+			maps.DeleteFunc(d.versions, func(reference string, _ bool) bool {
+				return wire.GetReferenceTime([]byte(reference)) > file.FollowedDecisionMs
+			})
+			return true, nil
 		}
 		if versionCount >= file.ReferenceCount {
 			if result, err := d.commitDecision(ctx, file); err != nil || result.IsRepeated || result.Status == wire.NameResult_STATUS_OK {
@@ -274,9 +282,14 @@ func (s *Store) CountFileVersions(ctx context.Context, sha256 [32]byte) (int64, 
 }
 
 // commitReference adds a reference to a stored file, once no delete by hash defers that. It returns the shard's last result.
-func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference) (*wire.NameResult, error) {
+// sourceReference is that of the object or version that the write derives from, or nil.
+func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference, sourceReference []byte) (*wire.NameResult, error) {
+	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}, IsNewReference: true}
+	if len(sourceReference) == wire.ReferenceSize {
+		command.SourceReferenceMs = wire.GetReferenceTime(sourceReference)
+	}
 	for startedAt := time.Now(); ; {
-		result, err := s.getFileShard(entry).applyCommand(ctx, &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}, IsNewReference: true})
+		result, err := s.getFileShard(entry).applyCommand(ctx, command)
 		if result.GetStatus() != wire.NameResult_STATUS_FILE_DELETING {
 			return result, err
 		}

@@ -158,3 +158,30 @@ func TestOverwriteFitsAfterConcurrentDeleteOfItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteFitsBesideOverwriteOfOtherMovedObject(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		cluster, store, _ := startFullBucket(t, Name{testBucket, "source"})
+		moved := moveToOtherShard(t, store, Name{testBucket, "source"})
+		movedShard, err := store.findShard(ctx, moved)
+		testutil.RequireNoError(t, err)
+		cluster.setQuota(2 * fullBucketBytes)
+		time.Sleep(time.Minute) // The move's background work ends.
+		// The overwrite has committed its name, and has yet to end the charge of the object that it replaced.
+		id := bytes.Repeat([]byte{2}, 32)
+		overwrite := newPutChange(moved, &Object{FileId: id, Sha256: id, Size: fullBucketBytes, Reference: wire.NewReference(movedShard.index, time.Now())}, nil)
+		overwrite.OperationId = overwrite.Object.Reference
+		_, err = store.sendUntilFinal(ctx, movedShard, overwrite, commitOptions{})
+		testutil.RequireNoError(t, err)
+		// The source's key is in another shard than the overwrite.
+		if _, symptom = putContent(ctx, store, Name{testBucket, "source"}, 3, fullBucketBytes); !errors.Is(symptom, ErrQuotaExceeded) {
+			testutil.RequireNoError(t, symptom)
+		}
+		testutil.RequireNoError(t, movedShard.joinRelease(ctx))
+		_, err = putContent(ctx, store, Name{testBucket, "source"}, 3, fullBucketBytes)
+		testutil.RequireNoError(t, err)
+	})
+	testutil.ExpectFailure(t, "a write that fits is refused while the overwrite of another moved object counts twice", symptom)
+}

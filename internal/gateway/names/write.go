@@ -38,6 +38,8 @@ type objectWrite struct {
 	// checkExisting, if not nil, replaces the change's condition, and keeps the write from replacing anything. It gets
 	// the current object or nil, and must refuse one with other content. An object that it accepts keeps its description.
 	checkExisting func(existing *Object) error
+	// checkSource, if not nil, can refuse the write once its file has the reference.
+	checkSource func() error
 }
 
 func newPutChange(name Name, object *Object, condition *Condition) *wire.ChangeName {
@@ -110,6 +112,11 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 			}
 			uploadKey = deriveUploadKey(uploadKey)
 			continue
+		}
+		if err == nil && write.checkSource != nil {
+			if err = write.checkSource(); err != nil {
+				s.cancelChange(shard, change.Object.FileId, change.Object.Reference)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -227,9 +234,10 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 // addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
 // uploadKey comes from deriveUploadKey. Without an upload, it returns wire.NameResult.ReferencedGeneration.
 func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) (*wire.FileGeneration, error) {
+	sourceReference := object.Reference
 	object.Reference = wire.NewReference(nameShard.index, time.Now())
 	if upload == nil {
-		result, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
+		result, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference}, sourceReference)
 		if err != nil {
 			s.cancelChange(nameShard, object.FileId, object.Reference)
 		} else if result.Status == wire.NameResult_STATUS_EXPIRED {

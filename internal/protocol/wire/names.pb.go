@@ -1215,8 +1215,10 @@ type NameCommand struct {
 	// With catalog version 5, add_reference then fails with STATUS_EXPIRED if the shard has recently removed the reference.
 	// The repair of an existing name's reference leaves it unset.
 	IsNewReference bool `protobuf:"varint,540,opt,name=is_new_reference,json=isNewReference,proto3" json:"is_new_reference,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With add_reference: the time in the reference of the object or version that the write derives from, or zero.
+	SourceReferenceMs int64 `protobuf:"varint,545,opt,name=source_reference_ms,json=sourceReferenceMs,proto3" json:"source_reference_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NameCommand) Reset() {
@@ -1441,6 +1443,13 @@ func (x *NameCommand) GetIsNewReference() bool {
 		return x.IsNewReference
 	}
 	return false
+}
+
+func (x *NameCommand) GetSourceReferenceMs() int64 {
+	if x != nil {
+		return x.SourceReferenceMs
+	}
+	return 0
 }
 
 type isNameCommand_Command interface {
@@ -3788,7 +3797,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x12\x1e\n" +
 	"\n" +
-	"is_expired\x18\xbc\x05 \x01(\bR\tisExpired\"\xec\v\n" +
+	"is_expired\x18\xbc\x05 \x01(\bR\tisExpired\"\x9d\f\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3814,7 +3823,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"lockCharge\x12_\n" +
 	"\x17release_lost_references\x18\xf8\x05 \x01(\v2$.holdfast.wire.ReleaseLostReferencesH\x00R\x15releaseLostReferences\x12U\n" +
 	"\x16add_dangling_reference\x18\xf9\x05 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\x14addDanglingReference\x12)\n" +
-	"\x10is_new_reference\x18\x9c\x04 \x01(\bR\x0eisNewReferenceB\t\n" +
+	"\x10is_new_reference\x18\x9c\x04 \x01(\bR\x0eisNewReference\x12/\n" +
+	"\x13source_reference_ms\x18\xa1\x04 \x01(\x03R\x11sourceReferenceMsB\t\n" +
 	"\acommand\"\xc9\x01\n" +
 	"\bAddShare\x12\x1b\n" +
 	"\tcharge_id\x18\x01 \x01(\fR\bchargeId\x12\x1c\n" +

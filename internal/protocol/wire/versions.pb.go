@@ -906,9 +906,11 @@ type InspectDeleteResponse struct {
 	// A bounded number of the file's references from before that loss.
 	ReferencesBeforeLoss [][]byte `protobuf:"bytes,761,rep,name=references_before_loss,json=referencesBeforeLoss,proto3" json:"references_before_loss,omitempty"`
 	// With lists_references, a bounded number of the file's references.
-	References    [][]byte `protobuf:"bytes,762,rep,name=references,proto3" json:"references,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	References [][]byte `protobuf:"bytes,762,rep,name=references,proto3" json:"references,omitempty"`
+	// The time of an earlier attempt's BeginFileDelete, if that has not ended and an upload has followed it. Otherwise it is zero.
+	FollowedDecisionMs int64 `protobuf:"varint,763,opt,name=followed_decision_ms,json=followedDecisionMs,proto3" json:"followed_decision_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InspectDeleteResponse) Reset() {
@@ -997,6 +999,13 @@ func (x *InspectDeleteResponse) GetReferences() [][]byte {
 	return nil
 }
 
+func (x *InspectDeleteResponse) GetFollowedDecisionMs() int64 {
+	if x != nil {
+		return x.FollowedDecisionMs
+	}
+	return 0
+}
+
 var File_wire_versions_proto protoreflect.FileDescriptor
 
 const file_wire_versions_proto_rawDesc = "" +
@@ -1080,7 +1089,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x12)\n" +
-	"\x10lists_references\x18\x04 \x01(\bR\x0flistsReferences\"\xbf\x02\n" +
+	"\x10lists_references\x18\x04 \x01(\bR\x0flistsReferences\"\xf2\x02\n" +
 	"\x15InspectDeleteResponse\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vis_repeated\x18\x02 \x01(\bR\n" +
@@ -1094,7 +1103,8 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\x16references_before_loss\x18\xf9\x05 \x03(\fR\x14referencesBeforeLoss\x12\x1f\n" +
 	"\n" +
 	"references\x18\xfa\x05 \x03(\fR\n" +
-	"referencesB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"references\x121\n" +
+	"\x14followed_decision_ms\x18\xfb\x05 \x01(\x03R\x12followedDecisionMsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_versions_proto_rawDescOnce sync.Once
