@@ -36,7 +36,10 @@ So does an upload of the content, which would otherwise be refused for weeks, be
 Ending the delay at the first `recover` was rejected: the manual asks for that run at once, so hardly more peers would have connected.
 
 **Cost.** After every accepted loss, such bytes stay until all known peers are inventoried or `recover --finish`, and unrecorded ones up to a minute longer. A holder with one gets its other removals in that volume up to 2 seconds later.
-Gateways have no tombstone of a purged generation, so during an outage of the catalog in that time they could serve one from a peer's old disk.
+During a recovery, gateways load one set of dead generations for each volume that has any.
+
+A model tester found a regression in the first version: a kept copy of a purged generation, on a peer's old disk, was served. Gateways search the peers during a recovery, and had only the generations with
+unconfirmed removals. They now load all that were dead at the loss (`TestGatewaysGetPurgedGenerationsDuringRecovery`).
 
 **Tests.** `TestAbandonedBackupKeepsCopyWithoutLaterPosition` fails without the fix. `TestPostponedRemovalsEndWithRequestOrRecovery` covers the ends of the delay.
 

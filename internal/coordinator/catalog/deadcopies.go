@@ -81,14 +81,19 @@ func (s *Shard) listUnremoved(firstVolumeID uint64, limit int, page *wire.ListDe
 		volumeID    uint64
 		generations seqset.Set
 	}
-	var entries []entry
+	// During a recovery, any peer may keep a copy of a generation that was dead at the loss.
+	dead := s.listAllReopenable(firstVolumeID)
 	s.mutex.RLock()
 	for volumeID, generations := range s.deadCopies {
 		if volumeID >= firstVolumeID {
-			entries = append(entries, entry{volumeID, generations})
+			dead[volumeID] = dead[volumeID].Union(generations)
 		}
 	}
 	s.mutex.RUnlock()
+	entries := make([]entry, 0, len(dead))
+	for volumeID, generations := range dead {
+		entries = append(entries, entry{volumeID, generations})
+	}
 	slices.SortFunc(entries, func(left, right entry) int { return cmp.Compare(left.volumeID, right.volumeID) })
 	byteCount := 0
 	for index, next := range entries {

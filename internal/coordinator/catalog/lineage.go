@@ -6,6 +6,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -120,6 +121,33 @@ func (s *Shard) ListReopenableGenerations(volumeID uint64) seqset.Set {
 		return seqset.Range(0, meta.Lineage.GenerationBase+1)
 	}
 	return ""
+}
+
+// listAllReopenable returns ListReopenableGenerations of each volume from firstVolumeID on that has any.
+func (s *Shard) listAllReopenable(firstVolumeID uint64) map[uint64]seqset.Set {
+	meta, reopenable := s.GetMeta(), map[uint64]seqset.Set{}
+	if !meta.History.GetMayLackFiles() {
+		return reopenable
+	}
+	s.mutex.RLock()
+	volumeIDs, purgedIDs := slices.Collect(maps.Keys(s.volumes)), s.purgedVolumes
+	s.mutex.RUnlock()
+	for id := range purgedIDs.All() {
+		// truncateVolumeID has dropped the highest bit of the shard's index.
+		if wire.GetVolumeShard(id) != meta.Shard {
+			id |= ^uint64(seqset.MaxValue)
+		}
+		volumeIDs = append(volumeIDs, id)
+	}
+	for _, id := range volumeIDs {
+		if id < firstVolumeID {
+			continue
+		}
+		if generations := s.ListReopenableGenerations(id); !generations.IsEmpty() {
+			reopenable[id] = generations
+		}
+	}
+	return reopenable
 }
 
 // MayBeRecovered reports whether holdfast recover would record a copy of a file whose dead generation is reopened. An inherited

@@ -2,11 +2,13 @@ package catalog
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
+	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -113,5 +115,28 @@ func TestReopeningUndoesOnlyDeletesFromBeforeLoss(t *testing.T) {
 	page, err := s.ListDeadCopies(s.db, &wire.ListDeadCopiesRequest{RecentDeleteCount: 4}, 10)
 	if requireSuccess(t, err); len(page.Tombstones) != 2 {
 		t.Errorf("the gateways get the tombstones %v; expected those of the 2 deletes since the loss", page.Tombstones)
+	}
+}
+
+func TestGatewaysGetPurgedGenerationsDuringRecovery(t *testing.T) {
+	s := openHistoryShard(t)
+	defer s.close()
+	purged := s.uploadTo(1, 0)
+	s.uploadAndDelete(1, 0)
+	for _, holder := range s.GetVolume(purged.VolumeId).Holders {
+		s.confirmRemoval(purged, holder.PeerID)
+	}
+	s.execute(&catalogpb.PurgeRecords{VolumeId: purged.VolumeId})
+	isListed := func() bool {
+		page, err := s.ListDeadCopies(s.db, &wire.ListDeadCopiesRequest{}, 10)
+		requireSuccess(t, err)
+		index := slices.Index(page.VolumeIds, purged.VolumeId)
+		return index >= 0 && seqset.Set(page.DeadGenerations[index]).Contains(purged.Generation)
+	}
+	if s.restoreAndBeginTerm(); !isListed() {
+		t.Error("a purged generation is not listed, although its copies are kept during the recovery")
+	}
+	if s.finishRecovery(); isListed() {
+		t.Error("a purged generation is listed after the recovery")
 	}
 }
