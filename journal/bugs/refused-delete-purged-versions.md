@@ -28,7 +28,7 @@ A model tester then broke that fix three times on real processes, each without a
 | An upload that is then refused runs beside an undelete. | 204 and the content stayed, in 6 of 2,351 | The upload's commit ended the deferral. | Only the delete's end, or its minute, ends the deferral. The upload is noted, and the delete aborts it unless it has a name. |
 
 So between a decision and its end, no version gains a name and no refusal is recorded. The tester's three scripts then had no wrong result in 169, 341 and 505 races.
-The tester's fuzzer still had one in 864: all attempts got 409, beside a refused upload that, by the code, had stored the purged file again. So the shard also records the decision's time under its request key, and does not refuse that request for a minute
+The tester's fuzzer still had one in 864: all attempts got 409, beside a refused upload that, by the code, had stored the purged file again. So the shard also records the decision's time under its request key, and does not refuse that request while it has that record
 (`TestBegunDeleteIsNotRefusedForLaterUploadOfItsFile`). It then had no wrong result in 1,590 races.
 `TestRemovalOfTwoVersionsRestoresNoContentOfBegunDelete`, `TestRemovalUncoversOnlyHeldVersion` and `TestBegunDeleteDefersReferencesAndYieldsToUpload` fail without the fixes.
 
@@ -38,7 +38,8 @@ The 503 follows the command's deadline, and so takes 5.5 s; 10 of the 341 races 
 
 A further model tester showed a regression of that fix: after an interrupted delete, copies and moves of a newly uploaded name got 503 for a minute. A new reference now passes if its source's is later than the decision, and an upload has followed that.
 The delete's retry also got 409, although it had purged 1,024 of 2,000 versions. If an upload has followed its recorded decision, it now purges the earlier versions and succeeds (`TestUploadAfterInterruptedDeleteByHashIsUsableAndOutlastsItsRetry`).
-By the code, a part copy still waits out the minute, and the retry still gets 409 if a version was undeleted after that minute.
+The tester then showed the same 503 for a completion and for the removal of a delete marker, which now name their sources too.
+If a version is undeleted after that minute, neither 204 nor 409 is true. The retry then gets 503 until that name is deleted, or the request's record ends after one to two hours.
 
 A copy of a retained version could also succeed beside a delete that got 204, once a refused upload had stored the file again. It now reads the version again after it has its reference, which costs one read (`TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain`).
 

@@ -355,9 +355,9 @@ func (t *shardTransaction) removeReferenceOnce(command *catalogpb.RemoveReferenc
 		log.recordRequest(command.RequestKey, &wire.NameResult{})
 		log.recordHashDelete(command)
 	case link.CodeConflict:
-		// The purge can have ended the file, and an upload have stored it again.
-		if isWithinDeferral(log.readRecentChange(makeDecisionKey(command.RequestKey)).OperationMs, command.OperationMs) {
-			return reject(link.CodeUnavailable, "another attempt of the request has begun the delete")
+		// A refusal would promise that the request has changed nothing.
+		if log.readRecentChange(makeDecisionKey(command.RequestKey)).OperationMs != 0 {
+			return reject(link.CodeUnavailable, "another attempt of the request may have purged versions, but a name refers to the file now; delete it first")
 		}
 		log.recordRequest(command.RequestKey, &wire.NameResult{Status: wire.NameResult_STATUS_CONDITION_FAILED})
 	}

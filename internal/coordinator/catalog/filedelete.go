@@ -47,15 +47,10 @@ func FindFollowedDecision(reader pebble.Reader, file *catalogpb.FileRecord, requ
 	return decision.OperationMs, err
 }
 
-// isWithinDeferral takes a begunMs of zero for no delete.
-func isWithinDeferral(begunMs, timeMs int64) bool {
-	return begunMs != 0 && time.UnixMilli(timeMs).Sub(time.UnixMilli(begunMs)).Abs() < maxDeferralTime
-}
-
 // isDeferredByDelete reports whether a command from timeMs must wait for the end of a delete that is purging the file's versions. Until then
 // a new reference could restore one of them, and a refusal could be recorded for the request that destroys them. No upload ends that wait.
 func isDeferredByDelete(file *catalogpb.FileRecord, timeMs int64) bool {
-	return isWithinDeferral(file.DeleteBegunMs, timeMs)
+	return file.DeleteBegunMs != 0 && time.UnixMilli(timeMs).Sub(time.UnixMilli(file.DeleteBegunMs)).Abs() < maxDeferralTime
 }
 
 // removeOrEndDelete is removeReference for a command that may end a wire.BeginFileDelete, and is then never refused for names.

@@ -107,7 +107,7 @@ func TestBegunDeleteIsNotRefusedForLaterUploadOfItsFile(t *testing.T) {
 		{&catalogpb.RemoveReference{RequestKey: requestKey, IsBegun: true}, link.CodeOK},
 		{&catalogpb.RemoveReference{RequestKey: requestKey}, link.CodeOK},
 	} {
-		test.command.FileId, test.command.OperationMs = fileID, shard.now.UnixMilli()
+		test.command.FileId, test.command.OperationMs = fileID, shard.now.Add(2*maxDeferralTime).UnixMilli()
 		if err := shard.execute(test.command).Err; link.GetCode(err) != test.expected || !shard.isCommitted(1) {
 			t.Errorf("{%v} returned %v; expected %v, and the later upload to stay", test.command, err, test.expected)
 		}

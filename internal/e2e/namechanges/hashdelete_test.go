@@ -90,6 +90,17 @@ func TestUploadAfterInterruptedDeleteByHashIsUsableAndOutlastsItsRetry(t *testin
 	_, err := store.Copy(t.Context(), names.Name{Bucket: bucket, Key: "later"}, names.Name{Bucket: bucket, Key: "copy"}, names.CopyOptions{})
 	c.Require(err)
 	c.deleteObject("copy")
+	later, err := store.Stat(t.Context(), names.Name{Bucket: bucket, Key: "later"})
+	c.Require(err)
+	name := names.Name{Bucket: bucket, Key: "video"}
+	uploadID, err := store.CreateUpload(t.Context(), name, &names.Upload{})
+	c.Require(err)
+	_, err = store.PutSlice(t.Context(), name, uploadID, 1, names.SliceObject(later, 0, later.Size))
+	c.Require(err)
+	markerID, err := store.AddDeleteMarker(t.Context(), names.Name{Bucket: bucket, Key: "later"}, nil)
+	c.Require(err)
+	_, err = store.RemoveVersion(t.Context(), names.Name{Bucket: bucket, Key: "later"}, markerID)
+	c.Require(err)
 
 	c.requireFileDelete(content, "Idempotency-Key", "delete")
 	c.requireContent(makeObjectPath("later"), content)

@@ -309,7 +309,7 @@ func (s *Store) holdLatestVersion(ctx context.Context, shard *shard, name Name, 
 	if selected == nil || selected.VersionId >= removedID {
 		return &wire.FileReference{}, err
 	}
-	held := &Object{FileId: selected.FileId, Sha256: selected.Sha256}
+	held := &Object{FileId: selected.FileId, Sha256: selected.Sha256, Reference: selected.Reference}
 	if _, err := s.addReference(ctx, shard, held, nil, nil); err != nil && !errors.Is(err, gateway.ErrNotFound) {
 		return nil, err
 	}

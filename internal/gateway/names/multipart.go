@@ -111,7 +111,7 @@ func (s *Store) PutPart(ctx context.Context, name Name, uploadID string, partNum
 
 // SliceObject describes size bytes from offset of an object, for PutSlice and Stream.
 func SliceObject(object *Object, offset, size int64) *Object {
-	return &Object{Sha256: object.Sha256, FileId: object.FileId, FileSize: object.FileSize, Offset: offset, Size: size}
+	return &Object{Sha256: object.Sha256, FileId: object.FileId, FileSize: object.FileSize, Reference: object.Reference, Offset: offset, Size: size}
 }
 
 // PutSlice makes the result of SliceObject a part, without moving bytes. It belongs inside Visit of the sliced object.
@@ -217,7 +217,7 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 	}
 	object.ModifiedMs = upload.CreatedMs // As in S3, and for the reason that chooseDate gives.
 	if IsWholeFile(completion.Parts) {
-		object.Sha256, object.FileId, object.FileSize = first.Sha256, first.FileId, first.FileSize
+		object.Sha256, object.FileId, object.FileSize, object.Reference = first.Sha256, first.FileId, first.FileSize, first.Reference
 		write.upload, err = s.receiveWholeFile(ctx, object, completion)
 	} else {
 		write.upload, err = s.receiveObjects(ctx, completion.Digest, object.Size, completion.Parts...)

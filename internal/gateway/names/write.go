@@ -232,7 +232,7 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 }
 
 // addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
-// uploadKey comes from deriveUploadKey. Without an upload, it returns wire.NameResult.ReferencedGeneration.
+// object may have its source's reference. uploadKey comes from deriveUploadKey. Without an upload, it returns wire.NameResult.ReferencedGeneration.
 func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) (*wire.FileGeneration, error) {
 	sourceReference := object.Reference
 	object.Reference = wire.NewReference(nameShard.index, time.Now())
