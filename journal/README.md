@@ -88,6 +88,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Presence, routing and finding leaders](presence.md)
 - [Admission by queue](admission-by-queue.md)
 - [Connections in an overload](connection-overload.md)
+- [One gateway beyond its CPU capacity, after the bug fixes](cpu-overload-after-bug-fixes.md)
 - [Repeated requests at a congested gateway](congested-gateway.md)
 
 ## A gateway's CPU time

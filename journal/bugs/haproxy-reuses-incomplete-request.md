@@ -9,10 +9,11 @@ That stage still discards the declared body, so it dropped the start of the next
 A reset or a closed connection did not, and neither did a body without a length.
 
 **Fix.** The second stage closes the connection after every request with a body. Its own connections to the gateways were not affected in 18 combinations of method, length and ending.
-The S3 port also announces its close after a refused upload. Without that, boto3's next request failed in 10 of 10 cases when it had no retries.
+Both ports also announce their close after a refused upload. Without that, boto3's next request failed in 10 of 10 cases when it had no retries, and a second model tester's `put --overwrite --attempts 1` in 47 of 80.
 
 **Rejected.** `http-reuse never` still lets one client's connection reuse its own. Closing after every request would cost a TLS handshake with a gateway for every read.
 
-**Tests.** `TestHAProxyTakesNoRequestForRestOfRefusedBody` and `TestHAProxyAnnouncesCloseAfterRefusedS3Upload` in `internal/e2e/failover`. Both fail with the earlier configuration.
+**Tests.** `TestHAProxyTakesNoRequestForRestOfRefusedBody` and `TestHAProxyAnnouncesCloseAfterRefusedUpload` in `internal/e2e/failover`. Both fail with the earlier configuration.
 
-**Cost.** By HAProxy's default rule of reuse, the request after one with a body opens a new connection to its gateway. That was not measured.
+**Cost.** By HAProxy's default rule of reuse, the request after one with a body opens a new connection to its gateway, with a TLS handshake: 214 connections for 200 small uploads, instead of 16. The time was not measured.
+`http-reuse always` would avoid that, but would let clients share connections to the gateways, which is the kind of risk that this bug had.

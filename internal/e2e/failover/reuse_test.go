@@ -84,12 +84,17 @@ func TestHAProxyTakesNoRequestForRestOfRefusedBody(t *testing.T) {
 	}
 }
 
-func TestHAProxyAnnouncesCloseAfterRefusedS3Upload(t *testing.T) {
+func TestHAProxyAnnouncesCloseAfterRefusedUpload(t *testing.T) {
 	t.Parallel()
 	c := &clustertest.Cluster{T: t}
 	b := startRefusingBalancer(c)
-	if response := fetchResponseHeader(c, b, http.MethodPut, b.s3URL, make([]byte, 1<<20)); !response.Close {
-		t.Errorf("the response with the status %d lacks Connection: close", response.StatusCode)
+	b.client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{
+		RootCAs: b.client.Transport.(*http.Transport).TLSClientConfig.RootCAs, NextProtos: []string{"http/1.1"},
+	}}}
+	for _, url := range []string{b.apiURL, b.s3URL} {
+		if response := fetchResponseHeader(c, b, http.MethodPut, url, make([]byte, 1<<20)); !response.Close {
+			t.Errorf("the %s response of %s with the status %d lacks Connection: close", response.Proto, url, response.StatusCode)
+		}
 	}
 }
 
