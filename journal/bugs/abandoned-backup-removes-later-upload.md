@@ -42,6 +42,7 @@ A model tester found a regression in the first version: a kept copy of a purged 
 unconfirmed removals. They now load all that were dead at the loss (`TestGatewaysGetPurgedGenerationsDuringRecovery`).
 
 **Tests.** `TestAbandonedBackupKeepsCopyWithoutLaterPosition` fails without the fix. `TestPostponedRemovalsEndWithRequestOrRecovery` covers the ends of the delay.
+At first, any `recover --finish` removed the copies under a bound, even an incomplete run that did not finish. It now does so in a last pass (`TestRefusedFinishKeepsPostponedCopies`).
 
 ## A chain of restores
 

@@ -13,7 +13,7 @@ A 503 for every unknown hash while a shard has such a copy was rejected: one pee
 
 **Cost.** One listing for each volume with such copies, and up to about 30 MB on a leader. As during a recovery, one peer's copy is enough, so content whose delete was lost, or whose only name since the loss was purged,
 can be served before `recover` records it. A delete by hash or a takedown ends that.
-A model tester showed the purge on real processes. It stays, because the lost upload was acknowledged and may have had other names; a bound at the purge would remove its copies.
+A model tester showed the purge on real processes (`TestPurgedContentIsNotServedFromLateCopy`, an expected failure). It stays, because the lost upload was acknowledged and may have had other names; a bound at the purge would remove its copies.
 
 **Limits.** The table is in the leader's memory, so the file gets 404 until the peer's inventory, also after an election. It holds 16,384 copies of each peer and 262,144 in all.
 

@@ -102,6 +102,8 @@ type recovery struct {
 	peersByVolume map[uint64][]uint64
 	// allPeersByVolume has every online peer with a copy or a tombstone in the volume.
 	allPeersByVolume map[uint64][]uint64
+	// isFinishing is set once the run is known to end the recovery.
+	isFinishing bool
 
 	mutex    sync.Mutex
 	outcomes map[uint64]peerOutcome
@@ -143,6 +145,9 @@ func (s *Session) Recover(ctx context.Context, options RecoveryOptions) (*Recove
 	}
 	if err == nil {
 		r.report.NameReport, err = (&nameCheck{Session: s, shouldRepair: true, resolveDanglingName: r.removePurgedName}).run(ctx, nil)
+	}
+	if err == nil {
+		err = r.removePostponedCopies(ctx)
 	}
 	if err == nil {
 		err = r.recordProgress(ctx, statuses, peerIDs)

@@ -5,6 +5,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -48,6 +49,21 @@ func (r *recovery) forgetFindings(ctx context.Context, shard uint32, findings []
 		r.report.ForgottenFiles += int64(len(forgotten.Generations))
 	}
 	return nil
+}
+
+// removePostponedCopies removes the copies that deletes from before the loss cover, if this run ends the recovery.
+func (r *recovery) removePostponedCopies(ctx context.Context) error {
+	hasFailedPeer := slices.ContainsFunc(slices.Collect(maps.Values(r.outcomes)), func(outcome peerOutcome) bool { return outcome >= peerFailed })
+	if r.isFinishing = r.Finishes && (r.IsForced || r.report.IsComplete() && !hasFailedPeer); !r.isFinishing {
+		return nil
+	}
+	return r.visitVolumes(ctx, slices.Sorted(maps.Keys(r.peersByVolume)), func(ctx context.Context, volumeID uint64) error {
+		listed, err := r.classifyFiles(ctx, volumeID, r.listFiles(ctx, volumeID))
+		for _, file := range listed[wire.CopyClass_COPY_CLASS_DELETED] {
+			r.removeCopies(ctx, volumeID, file)
+		}
+		return err
+	})
 }
 
 // recordProgress tells each shard which of peerIDs have no unrecorded copy, and whether the recovery ends. statuses are from the run's start.

@@ -21,7 +21,7 @@ func (r *recovery) classifyFiles(ctx context.Context, volumeID uint64, files []*
 	}
 	for shard, shardFiles := range filesByShard {
 		for batch := range slices.Chunk(shardFiles, maxCommandFiles) {
-			request := &wire.ClassifyCopiesRequest{Shard: shard, VolumeId: volumeID, Files: listEntries(batch), PostponesRemovals: !r.Finishes}
+			request := &wire.ClassifyCopiesRequest{Shard: shard, VolumeId: volumeID, Files: listEntries(batch), PostponesRemovals: !r.isFinishing}
 			response, err := wire.ClassifyCopies.Call(ctx, r.getShardLeader(shard), request)
 			if err != nil {
 				return nil, err

@@ -3,12 +3,33 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
+	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 )
+
+// loseAllHoldersButFirst restores backupPath with empty peers, except for the first, which stays offline.
+func (c testCluster) loseAllHoldersButFirst(backupPath string) {
+	c.T.Helper()
+	c.killHolders(c.peers...)
+	c.ApplyToNodes(c.WipeNode, c.peers[1:]...)
+	c.loseServers(backupPath, c.peers[1:]...)
+}
+
+func (c testCluster) waitUntilServed(file clustertest.File) {
+	c.T.Helper()
+	c.WaitUntil(func() error {
+		if code := c.WaitForAnswer(0, http.MethodGet, getFilePath(file), nil).StatusCode; code != http.StatusOK {
+			return fmt.Errorf("a file whose holder is online has status %d; expected 200", code)
+		}
+		return nil
+	})
+}
 
 func TestFilesOfLateHoldersAreServedAfterRecoveryEnds(t *testing.T) {
 	c := startCluster(t, nil)
@@ -16,20 +37,12 @@ func TestFilesOfLateHoldersAreServedAfterRecoveryEnds(t *testing.T) {
 	kept, _ := c.uploadNewFile()
 	deletedUnseen, _ := c.uploadNewFile()
 	deletedLater, _ := c.uploadNewFile()
-	c.killHolders(c.peers...)
-	c.ApplyToNodes(c.WipeNode, c.peers[1:]...)
-	c.loseServers(backupPath, c.peers[1:]...)
+	c.loseAllHoldersButFirst(backupPath)
 	c.requireRecovery(0, "--finish")
 	c.deleteByHash(deletedUnseen)
 	c.startPeers(c.peers[0])
-	for _, file := range []clustertest.File{kept, deletedLater} {
-		c.WaitUntil(func() error {
-			if code := c.WaitForAnswer(0, http.MethodGet, getFilePath(file), nil).StatusCode; code != http.StatusOK {
-				return fmt.Errorf("a file whose holder is online has status %d; expected 200", code)
-			}
-			return nil
-		})
-	}
+	c.waitUntilServed(kept)
+	c.waitUntilServed(deletedLater)
 	c.requireFiles(kept)
 	c.deleteByHash(deletedLater)
 	for _, file := range []clustertest.File{deletedUnseen, deletedLater, absentFile} {
@@ -37,4 +50,35 @@ func TestFilesOfLateHoldersAreServedAfterRecoveryEnds(t *testing.T) {
 	}
 	c.requireRecovery(1)
 	c.requireFiles(kept)
+}
+
+func TestPurgedContentIsNotServedFromLateCopy(t *testing.T) {
+	c := startCluster(t, nil)
+	backupPath := c.TakeBackup()
+	file, _ := c.uploadNewFile()
+	c.loseAllHoldersButFirst(backupPath)
+	c.requireRecovery(0, "--finish")
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("photo"), file.Content)
+	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("photo")+"?purge=true", nil)
+	c.startPeers(c.peers[0])
+	// If the known issue is fixed, make this an ordinary test.
+	c.waitUntilServed(file)
+	testutil.ExpectFailure(t, "purged content is served from a late peer's unrecorded copy", errors.New("the purged content has status 200"))
+}
+
+// The first peer has a copy that a delete before the second loss covers, and the only copy of another file.
+func TestRefusedFinishKeepsPostponedCopies(t *testing.T) {
+	c := startCluster(t, nil)
+	backupPath := c.TakeBackup()
+	deleted, _ := c.uploadNewFile()
+	c.uploadNewFile()
+	c.loseAllHoldersButFirst(backupPath)
+	c.requireRecovery(0, "--finish")
+	c.deleteByHash(deleted)
+	c.loseServers(c.TakeBackup(), c.peers[0])
+	c.RequireOperatorCommand(cliutil.ExitDegraded, nil, "recover", "--finish", "--min-copies=2")
+	c.requireDiskCopies(deleted, c.peers[0])
+	c.requireRecovery(1, "--finish")
+	c.WaitForDiskCopies(deleted, 0)
 }
