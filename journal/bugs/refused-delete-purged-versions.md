@@ -43,5 +43,5 @@ If a version is undeleted after that minute, neither 204 nor 409 is true. The re
 
 A copy of a retained version could also succeed beside a delete that got 204, once a refused upload had stored the file again. It now reads the version again after it has its reference, which costs one read (`TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain`).
 
-**Open.** An `attach` reads the file and then uploads it, so it can store content again that a concurrent delete has removed: 214 of 748 races had 204 and 200. No fix was built.
-Its commit would have to require the generation that it read, which a replacement of lost copies changes too. `TestAttachmentBesideDeleteByHashIsAtomic` is the expected failure.
+An `attach` read the file and then uploaded it, so it stored content again that a concurrent delete had removed: 214 of 748 races had 204 and 200. It now adds its reference to the stored file first, as a copy does, and uploads with that reference.
+None of 1,640 races then had that result (`TestAttachmentBesideDeleteByHashIsAtomic`). It costs an attach one more commit, and after an interrupted delete it waits out the minute.

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -130,8 +129,7 @@ func TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain(t *testing.T) {
 
 func TestAttachmentBesideDeleteByHashIsAtomic(t *testing.T) {
 	c := startCluster(t)
-	var symptom error
-	for trial := 0; trial < 30 && symptom == nil; trial++ {
+	for trial := range 30 {
 		content, statusCode := makeContent(), 0
 		c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/files", content)
 		var requests errgroup.Group
@@ -142,9 +140,10 @@ func TestAttachmentBesideDeleteByHashIsAtomic(t *testing.T) {
 		})
 		deletion, err := c.SendRequest(0, http.MethodDelete, makeFilePath(content), nil)
 		if c.Require(errors.Join(err, requests.Wait())); deletion.StatusCode == http.StatusNoContent && statusCode == http.StatusOK {
+			t.Fatalf("in trial %d, the delete has status 204 and the attach 200; expected only one to succeed", trial)
+		}
+		if statusCode == http.StatusOK {
 			c.requireContent(makeObjectPath("photo"), content)
-			symptom = errors.New("the delete has status 204, and the attach 200")
 		}
 	}
-	testutil.ExpectIntermittentFailure(t, "an attach stores content again that a concurrent delete by hash has removed", symptom)
 }

@@ -36,7 +36,11 @@ func (s *Store) ReceiveStored(ctx context.Context, sha256 [32]byte) (*Received, 
 		return nil, err
 	}
 	return computeEntityTag(size, func(digest io.Writer) (*gateway.Upload, error) {
-		return s.receiveObjects(ctx, digest, size, &Object{Sha256: sha256[:], Size: size})
+		upload, err := s.receiveObjects(ctx, digest, size, &Object{Sha256: sha256[:], Size: size})
+		if err == nil {
+			upload.IsOfStoredFile = true
+		}
+		return upload, err
 	})
 }
 

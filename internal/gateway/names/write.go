@@ -141,6 +141,10 @@ func (s *Store) commitWrite(ctx context.Context, shard *shard, write objectWrite
 			}
 			return result, nil
 		}
+		if errors.Is(err, errReferenceAborted) && write.upload != nil && write.upload.IsOfStoredFile {
+			// The upload may have stored the file again after the abort had removed its reference.
+			s.removeReplacedReferences(ctx, []*wire.FileReference{{FileId: change.Object.FileId, Reference: change.Object.Reference}})
+		}
 		if !errors.Is(err, errReferenceAborted) && (write.checkExisting == nil || !errors.Is(err, ErrConditionFailed)) {
 			return nil, err
 		}
@@ -236,7 +240,7 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) (*wire.FileGeneration, error) {
 	sourceReference := object.Reference
 	object.Reference = wire.NewReference(nameShard.index, time.Now())
-	if upload == nil {
+	if upload == nil || upload.IsOfStoredFile {
 		result, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference}, sourceReference)
 		if err != nil {
 			s.cancelChange(nameShard, object.FileId, object.Reference)
@@ -245,10 +249,12 @@ func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Obje
 		} else if result.Status != wire.NameResult_STATUS_OK {
 			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
 		}
-		return result.GetReferencedGeneration(), err
+		if upload == nil || err != nil {
+			return result.GetReferencedGeneration(), err
+		}
 	}
 	_, err := s.config.Files.StoreOnce(ctx, upload, object.Reference, uploadKey)
-	if errors.Is(err, gateway.ErrRefused) {
+	if errors.Is(err, gateway.ErrRefused) || err != nil && upload.IsOfStoredFile {
 		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
 	}
 	if err != nil {

@@ -27,8 +27,10 @@ const (
 
 // Upload is a received body. The caller closes it, and may do so as soon as Store returns.
 type Upload struct {
-	SHA256 [32]byte
-	Size   int64
+	// IsOfStoredFile marks content that was read from its own file, and so must not outlast a delete of that.
+	IsOfStoredFile bool
+	SHA256         [32]byte
+	Size           int64
 
 	uploader *Uploader
 	// permit lasts until Close, so that it covers the commit of a name too.
