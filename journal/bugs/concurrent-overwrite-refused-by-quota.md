@@ -25,5 +25,9 @@ Until the coordinators are upgraded, they take no snapshot. By the code, a 403 i
 **Open.** A model tester had eight clients move and overwrite their own objects, and a ninth fill the remaining space. 6 to 40% of its uploads got 403, before and after the fix.
 The overwrite of a moved object counts in its name's shard one command before its charge ends in another, and `checkReplacement` waits only for the release of its own shard.
 
-No fix was built. A release in every shard does not suffice, because the next overwrite can begin before the next reading. A refusal would need two equal readings around it, which a busy bucket never has, or a count of the locked charges' bytes in each shard.
+**A failed attempt.** A refusal needed two readings with equal totals in every shard, and a release in all shards between them. The tester's script still had 403 for 2 of 176 uploads at one gateway, and for none of 189 at three.
+The next overwrite can begin before the next reading, and count the same bytes twice in the same shards. It was dropped, because each refusal in a bucket with moved objects then scans every shard.
+
+**Left to try.** Each shard could count the bytes of its locked charges, and a refusal wait until it does not depend on those.
+
 `TestWriteFitsBesideOverwriteOfOtherMovedObject` is the expected failure.
