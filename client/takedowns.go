@@ -66,7 +66,7 @@ type Receipt struct {
 	PendingHolders []Copy `json:"pending_holders"`
 	// MayHaveUnrecordedHolders is set if the catalog has had an accepted loss, so that PendingHolders may lack peers.
 	MayHaveUnrecordedHolders bool `json:"may_have_unrecorded_holders,omitempty"`
-	// AwaitsRequest is set for a takedown from before an accepted loss that blocks the content, but keeps its file or names.
+	// AwaitsRequest is set for a takedown from before an accepted loss that blocks the content, but keeps its file, names or unfinished uploads.
 	// It is pending until a client repeats or lifts it.
 	AwaitsRequest bool `json:"awaits_request,omitempty"`
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/cli/operator"
@@ -342,4 +343,23 @@ func TestShardThatAloneHadLossServesNoBlockedFileBeforeRecover(t *testing.T) {
 	c.commitFinishedTakedown(forgotten)
 	c.waitForStatus(http.StatusNotFound, getFilePath(forgotten))
 	c.requireBothFilesBlocked(recorded, forgotten)
+}
+
+// Each read follows its record at once, so at least one precedes the leader's next comparison of takedowns.
+func TestShardThatLacksTakedownServesNoContentBeforeResumption(t *testing.T) {
+	c := startCluster(t, func(options *localcluster.Options) { options.Settings.ShardCount = 2 })
+	var files []clustertest.File
+	for range 8 {
+		files = append(files, c.Upload(c.makeFile(1).Content))
+	}
+	c.loseChangesOfShard(func() {})
+	c.requireFiles(files...)
+	var symptom error
+	for _, file := range files {
+		c.commitFinishedTakedown(file)
+		if c.WaitForAnswer(0, http.MethodGet, getFilePath(file), nil).StatusCode == http.StatusOK {
+			symptom = fmt.Errorf("file %s is served, although shard 0 has its complete takedown", file.Hash)
+		}
+	}
+	testutil.ExpectFailure(t, "a shard that has lost a takedown serves the content until that resumes", symptom)
 }

@@ -231,8 +231,8 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 	if err == nil {
 		object, _, err = s.writeObject(ctx, write)
 	}
-	if errors.Is(err, gateway.ErrTakenDown) {
-		_ = s.AbortUpload(ctx, name, uploadID) // The parts together are the content. After a failure, they expire.
+	if errors.Is(err, gateway.ErrTakenDown) && len(write.change.Object.FileId) > 0 {
+		s.abortRefusedUpload(ctx, name, uploadID, write.change.Object.FileId)
 	}
 	if errors.Is(err, gateway.ErrNotFound) {
 		if _, err = s.StatUpload(ctx, name, uploadID); err == nil {

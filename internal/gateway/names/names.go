@@ -136,6 +136,8 @@ type Store struct {
 	objectBatchers sync.Map
 	// knownBuckets has the buckets that existed when CheckName last asked.
 	knownBuckets sync.Map
+	// keptUploads maps a file ID to the candidateUpload that its inherited takedown keeps, so that no later step reads the parts again.
+	keptUploads sync.Map
 	// publicSnapshot is nil until the first anonymous request.
 	publicSnapshot      atomic.Pointer[publicSnapshot]
 	takedownCompletions singleflight.Group

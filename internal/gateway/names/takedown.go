@@ -38,7 +38,7 @@ type Receipt struct {
 	PendingCopies []*wire.Copy
 	// MayHaveUnrecordedHolders is set after an accepted loss, whose copies are on no record.
 	MayHaveUnrecordedHolders bool
-	// AwaitsRequest is set while an inherited takedown keeps the file or a name, until a client repeats or lifts it.
+	// AwaitsRequest is set while an inherited takedown keeps the file, a name or an upload, until a client repeats or lifts it.
 	AwaitsRequest bool
 }
 
@@ -159,7 +159,10 @@ func (r *takedownRun) advanceTakedown(ctx context.Context) (*Receipt, error) {
 	if len(receipt.PendingGateways) > 0 || receipt.PendingShardCount > 0 || receipt.AwaitsRequest {
 		return receipt, nil
 	}
-	if isFinished, err := r.completeTakedown(ctx, takedown); err != nil {
+	if isFinished, err := r.completeTakedown(ctx, takedown); errors.Is(err, errUploadKept) {
+		receipt.AwaitsRequest = true
+		return receipt, nil
+	} else if err != nil {
 		return nil, err
 	} else if !isFinished {
 		return receipt, nil
@@ -305,10 +308,16 @@ func (s *Store) ListTakedowns(ctx context.Context, afterFileID []byte, limit int
 	return takedowns, page.GetIsTruncated(), err
 }
 
+// readFileTakedown returns the record of the file's own shard, which is empty if that has none.
+func (s *Store) readFileTakedown(ctx context.Context, fileID []byte) (*wire.TakedownRecord, error) {
+	record, key := &wire.TakedownRecord{}, wire.MakeFileKey(wire.NameTable_NAME_TABLE_TAKEDOWNS, fileID)
+	_, err := s.getFileShard(&wire.FileReference{FileId: fileID}).readRecord(ctx, key, record)
+	return record, err
+}
+
 // checkNotTakenDown explains why a name that has not been removed yet has no file.
 func (s *Store) checkNotTakenDown(ctx context.Context, object *Object) error {
-	record, key := &wire.TakedownRecord{}, wire.MakeFileKey(wire.NameTable_NAME_TABLE_TAKEDOWNS, object.FileId)
-	_, err := s.getFileShard(&wire.FileReference{FileId: object.FileId}).readRecord(ctx, key, record)
+	record, err := s.readFileTakedown(ctx, object.FileId)
 	if record.Takedown.IsBlocking() {
 		return gateway.ErrTakenDown
 	}

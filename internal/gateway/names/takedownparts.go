@@ -9,11 +9,13 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -25,12 +27,20 @@ const (
 	completionTimeout = 24 * time.Hour
 )
 
+// errUploadKept means that an inherited takedown, which removes nothing, has found an upload of its content.
+var errUploadKept = errors.New("an unfinished upload has the content, so the takedown from before an accepted loss awaits its repetition or lift")
+
 // candidateUpload is an unfinished upload whose parts may be a takedown's content.
 type candidateUpload struct {
 	shard *shard
 	// abort fails if the upload has got another part.
 	abort *wire.ChangeName
 	parts []*Object
+}
+
+// hasSameParts reports whether both describe one upload, which has got no part between them.
+func (c candidateUpload) hasSameParts(other candidateUpload) bool {
+	return c.abort.UploadId == other.abort.UploadId && slices.EqualFunc(c.parts, other.parts, func(a, b *Object) bool { return proto.Equal(a, b) })
 }
 
 // getStoredSize returns zero if the size is unknown. A takedown must not fail for that, and then reads uploads of every size.
@@ -45,7 +55,7 @@ func (s *Store) getStoredSize(ctx context.Context, hash [32]byte) int64 {
 	return size
 }
 
-// completeTakedown takes the last step of a takedown whose names are gone, and reports whether that has ended.
+// completeTakedown takes the last step of a takedown whose names are gone, and reports whether that has ended. It can fail with errUploadKept.
 func (r *takedownRun) completeTakedown(ctx context.Context, takedown *wire.Takedown) (isFinished bool, err error) {
 	candidates, err := r.listCandidateUploads(ctx, takedown.Size)
 	if err != nil {
@@ -54,6 +64,12 @@ func (r *takedownRun) completeTakedown(ctx context.Context, takedown *wire.Taked
 		return true, r.commitCompletion(ctx, takedown)
 	}
 	s := r.store
+	if kept, isFound := s.keptUploads.Load(r.fileID); isFound {
+		if takedown.IsInherited && slices.ContainsFunc(candidates, kept.(candidateUpload).hasSameParts) {
+			return false, errUploadKept
+		}
+		s.keptUploads.Delete(r.fileID)
+	}
 	results := s.takedownCompletions.DoChan(fmt.Sprintf("%x/%d", takedown.FileId, takedown.Number), func() (any, error) {
 		err := s.abortUploadsAndComplete(takedown, candidates)
 		if err != nil {
@@ -65,6 +81,8 @@ func (r *takedownRun) completeTakedown(ctx context.Context, takedown *wire.Taked
 	case result := <-results:
 		if result.Err == nil {
 			return true, r.syncShards(ctx)
+		} else if errors.Is(result.Err, errUploadKept) {
+			return false, result.Err
 		}
 	case <-time.After(completionWait):
 	case <-ctx.Done():
@@ -138,7 +156,10 @@ func (s *Store) abortUploadsAndComplete(takedown *wire.Takedown, candidates []ca
 	var blocked []candidateUpload
 	for _, candidate := range candidates {
 		digest := sha256.New()
-		if err := s.Stream(ctx, digest, candidate.parts...); err != nil {
+		if err := s.Stream(ctx, digest, candidate.parts...); errors.Is(err, gateway.ErrNotFound) {
+			// The upload lacks a part, and so the content. An accepted loss restores uploads whose parts were removed in the lost time.
+			continue
+		} else if err != nil {
 			// Other clients keep completing and aborting their uploads, which removes the parts.
 			key := wire.MakeNameKey(wire.NameTable_NAME_TABLE_UPLOADS, candidate.abort.Bucket, candidate.abort.Key, candidate.abort.UploadId)
 			if isFound, readErr := candidate.shard.readRecord(ctx, key, &Upload{}); readErr == nil && !isFound {
@@ -154,6 +175,10 @@ func (s *Store) abortUploadsAndComplete(takedown *wire.Takedown, candidates []ca
 	if err != nil || r.getLatest().Follows(takedown) {
 		return err
 	}
+	if len(blocked) > 0 && r.isInherited(takedown) {
+		s.keptUploads.Store(r.fileID, blocked[0])
+		return fmt.Errorf("upload %s: %w", blocked[0].abort.UploadId, errUploadKept)
+	}
 	for _, candidate := range blocked {
 		candidate.abort.BlockedFileId = takedown.FileId
 		if _, err := s.changeName(ctx, candidate.shard, candidate.abort, nil); err != nil && !errors.Is(err, ErrNoUpload) {
@@ -162,4 +187,13 @@ func (s *Store) abortUploadsAndComplete(takedown *wire.Takedown, candidates []ca
 		s.config.Logger.Info("aborted an upload of content that was taken down", "sha256", fmt.Sprintf("%x", takedown.Sha256), "upload_id", candidate.abort.UploadId)
 	}
 	return r.commitCompletion(ctx, takedown)
+}
+
+// abortRefusedUpload ends an upload whose parts together are the blocked file fileID, unless the takedown is inherited.
+// After a failure, the parts expire.
+func (s *Store) abortRefusedUpload(ctx context.Context, name Name, uploadID string, fileID []byte) {
+	record, err := s.readFileTakedown(ctx, fileID)
+	if err == nil && record.Takedown.IsBlocking() && !record.Takedown.IsInherited && !record.PrecedesLoss {
+		_ = s.AbortUpload(ctx, name, uploadID)
+	}
 }
