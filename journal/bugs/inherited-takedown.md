@@ -32,6 +32,7 @@ A takedown that no shard has kept must be repeated, like any change of the lost 
 **The time until the resumption.** The older shards serve and accept the content until then. A leader resumes about three takedowns a second: 30 seconds after a loss with 1,500, a model tester's uploads of 52 of 100 were accepted.
 `recover` spreads them without waiting for the gateways, so the manual runs it before the credentials resume.
 That is a known issue, with the expected failure `TestShardThatLacksTakedownServesNoContentBeforeResumption`.
+No fix was built. A shard cannot tell which takedowns it lacks, so each read and upload would have to ask every shard, or all would have to wait for the resumption. Either makes every file depend on every shard just after a loss.
 
 **A shard that alone has had a loss.** The other shards mark nothing, so no leader resumes a finished takedown that it lacks. `recover` at first skipped those too, and adopted the file. It now spreads every takedown whose latest state any shard lacks, at no further read.
 Until its recovery ends, a shard's leader also compares its takedowns with the next shard's, and has a gateway spread each finished one that it lacks. One shard with a loss always precedes one without, so that finds them all.
