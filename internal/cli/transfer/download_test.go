@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,6 +64,8 @@ func TestRerunRemovesPrivatePartialFilesOfItsOutputs(t *testing.T) {
 		require(t, err)
 		otherPath, lockedPath := makePrivatePath(makePartialPath(path, describeContent(key, "other").File)), makePrivatePath(makePartialPath(path, object.File))
 		require(t, root.WriteFile(otherPath, []byte("other"), 0o600))
+		userPath := strings.TrimSuffix(makePartialPath(path, object.File), partialSuffix) + "-backup" + partialSuffix
+		require(t, root.WriteFile(userPath, []byte("backup"), 0o600))
 		locked, _, err := openPartial(root, lockedPath, 0o600)
 		require(t, err)
 		defer locked.Close()
@@ -73,10 +76,31 @@ func TestRerunRemovesPrivatePartialFilesOfItsOutputs(t *testing.T) {
 			_, err = batch.RunOne(t.Context(), slices.Collect(planDownload(t, batch, root, object).tasks)[0])
 		}
 		require(t, err)
-		for checkedPath, isExpected := range map[string]bool{path: true, abandonedPath: false, otherPath: true, lockedPath: true} {
+		for checkedPath, isExpected := range map[string]bool{path: true, abandonedPath: false, otherPath: true, userPath: true, lockedPath: true} {
 			if _, err := root.Stat(checkedPath); (err == nil) != isExpected {
 				t.Errorf("key %s: the stat of %s returned %v; expected it to exist: %t", key, checkedPath, err, isExpected)
 			}
+		}
+	}
+}
+
+// A second run removes the unlocked file of the first just before its last rename.
+func TestDownloadSucceedsIfOtherRunFinishesItsOutput(t *testing.T) {
+	for _, isOutputKept := range []bool{true, false} {
+		object, directory := describeContent("photo", "content"), t.TempDir()
+		batch := newTestBatch(t, Options{}, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "content") })
+		root, err := os.OpenRoot(directory)
+		require(t, err)
+		defer root.Close()
+		err = batch.writeFile(t.Context(), root, object.Key, nil, object, func(int64) {}, func(privatePath string) error {
+			_, err := batch.DownloadFile(t.Context(), object, filepath.Join(directory, object.Key))
+			if require(t, err); !isOutputKept {
+				require(t, root.WriteFile(object.Key, []byte("changed"), 0o600))
+			}
+			return root.Rename(privatePath, object.Key)
+		})
+		if (err == nil) != isOutputKept {
+			t.Errorf("the first run returned %v, and isOutputKept is %t; expected success only with the right output", err, isOutputKept)
 		}
 	}
 }

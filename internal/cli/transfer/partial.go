@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -41,10 +42,12 @@ func makePrivatePath(sharedPath string) string {
 	return strings.TrimSuffix(sharedPath, partialSuffix) + "-" + rand.Text() + partialSuffix
 }
 
+// privateEnding matches what makePrivatePath appends, and so no name that a user gives to a copy of a partial file.
+var privateEnding = regexp.MustCompile(`(-[A-Z2-7]{26,})+` + regexp.QuoteMeta(partialSuffix) + `$`)
+
 func findSharedPath(privatePath string) (sharedPath string, isPrivate bool) {
-	directory, baseName := filepath.Split(privatePath)
-	digest, _, hasRandomPart := strings.Cut(strings.TrimPrefix(baseName, partialPrefix), "-")
-	return directory + partialPrefix + digest + partialSuffix, hasRandomPart && isPartialName(baseName)
+	sharedPath = privateEnding.ReplaceAllLiteralString(privatePath, partialSuffix)
+	return sharedPath, sharedPath != privatePath
 }
 
 // privatePartials has the private partial files that other runs have left or still use, by their shared path.
@@ -89,6 +92,8 @@ func (p privatePartials) removeRedundant(root *os.Root, path string, file client
 // errPartialInUse means that another run writes or has just finished a partial file.
 var errPartialInUse = errors.New("another download uses the partial file")
 
+var errPartialRemoved = newConflictError("another download has removed")
+
 // openPartial returns a locked partial file, and how many bytes of it an earlier run wrote. A second writer would
 // continue after the first has made the file its output.
 func openPartial(root *os.Root, path string, mode fs.FileMode) (*os.File, int64, error) {
@@ -121,7 +126,18 @@ func openPartial(root *os.Root, path string, mode fs.FileMode) (*os.File, int64,
 // synced. existing, if not nil, describes the file whose permissions it takes.
 func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, existing fs.FileInfo, object client.Object, onProgress func(int64),
 	commit func(partialPath string) error,
-) error {
+) (err error) {
+	// A partial file has no lock just after its creation and during its commit, so a run that has finished path can remove it.
+	defer func() {
+		if !errors.Is(err, errPartialInUse) && !errors.Is(err, errPartialRemoved) && !errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+		if output, statErr := root.Lstat(path); statErr == nil && output.Mode().IsRegular() {
+			if isFinished, _ := hasContent(ctx, root, path, output, object.File); isFinished {
+				err = nil
+			}
+		}
+	}()
 	partialPath, mode := makePartialPath(path, object.File), fs.FileMode(0o666)
 	if existing != nil {
 		// The next run must be able to open the partial file of a read-only one.
@@ -165,7 +181,7 @@ func (b *Batch) writeFile(ctx context.Context, root *os.Root, path string, exist
 func commitPartial(ctx context.Context, root *os.Root, partialPath string, written, existing fs.FileInfo, object client.Object,
 	commit func(partialPath string) error,
 ) (err error) {
-	errReplaced := newConflictError("another download has removed %s; run the command again", fsutil.JoinPath(root.Name(), partialPath))
+	errReplaced := fmt.Errorf("%w %s; run the command again", errPartialRemoved, fsutil.JoinPath(root.Name(), partialPath))
 	privatePath := makePrivatePath(partialPath)
 	if err := root.Rename(partialPath, privatePath); errors.Is(err, fs.ErrNotExist) {
 		return errReplaced
