@@ -113,8 +113,18 @@ func TestRestoreAfterTwoDescendantsKeepsItsDeletes(t *testing.T) {
 	restoreBackup(c.TakeBackup())
 	restoreBackup(firstPath)
 	c.startPeers(c.peers[1])
+	// Every peer is online, so the removal does not need the end of the recovery.
+	c.WaitUntil(func() error {
+		c.RunCommand("recover", "--cluster-file", c.Manifest().ClusterFile)
+		if response, err := c.SendRequest(0, http.MethodHead, getFilePath(file), nil); err == nil && response.StatusCode == http.StatusOK {
+			t.Fatal("the deleted file has status 200")
+		}
+		if len(c.ListDiskCopies(file)) > 0 {
+			return errors.New("a copy of the deleted file remains")
+		}
+		return nil
+	})
 	c.requireRecovery(0, "--finish")
-	c.WaitForDiskCopies(file, 0)
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
 }
 

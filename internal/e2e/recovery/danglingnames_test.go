@@ -58,6 +58,7 @@ func TestUploadBeforeRecoverGivesDanglingNameItsReference(t *testing.T) {
 	})
 	c.RequireStatus(http.StatusOK, http.MethodPut, otherPath, overwritten.Content)
 	c.RequireStatus(http.StatusOK, http.MethodPut, otherPath, purged.Content)
+	c.requireContent(purgedPaths[0], purged.Content)
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, otherPath+"?purge=true", nil)
 	c.sweepReferences()
 	for path, content := range contentByPath {

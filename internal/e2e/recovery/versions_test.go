@@ -64,6 +64,7 @@ func TestRetryOfInterruptedDeleteByHashSucceedsBeforeRecoveryEnds(t *testing.T) 
 
 	c.deleteByHash(file)
 	c.RequireStatus(http.StatusNotFound, http.MethodGet, getFilePath(file), nil)
+	c.requireRecovery(0, "--finish")
 }
 
 func TestAdviceForDanglingVersionKeepsItsObject(t *testing.T) {

@@ -152,7 +152,6 @@ func TestSomeGatewayAlwaysStays(t *testing.T) {
 	}
 }
 
-// The gateway loses all other servers, and none of its remaining peers forwards its question.
 // startMonitorBeforeCut runs a gateway that loses all other servers at cutAt, and keeps peerCount of its 100 peers.
 func startMonitorBeforeCut(t *testing.T, peerCount int64) (m *Monitor, cutAt time.Time) {
 	cutAt = time.Now().Add(time.Minute)
@@ -189,6 +188,7 @@ func TestCutOffGatewayWithQuarterOfPeersReportsIt(t *testing.T) {
 	})
 }
 
+// The gateway loses all other servers, and none of its remaining peers forwards its question.
 func TestGatewayThatReachesOnlyPeersReportsIt(t *testing.T) {
 	// With a quarter of the peers, it may be the last of eight gateways, and can still serve most files.
 	for peerCount, expected := range map[int64]bool{0: true, 3: true, 25: false} {
