@@ -13,4 +13,4 @@ and are reported as failed, because a rerun with `--overwrite` could replace one
 
 **Cost.** In a full bucket, the rerun of an interrupted move can give two look-alike directories one spelling.
 
-**What remains.** Whole keys that look alike still need room for their copies. The dry run does not count the copies for directories, so the move can need a second run.
+**What remains.** Whole keys that look alike still need room for their copies (`TestLookAlikeKeysMoveInFullBucket`, an expected failure). The dry run does not count the copies for directories, so the move can need a second run.

@@ -4,6 +4,7 @@ package versions
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
@@ -237,6 +239,38 @@ func TestLookAlikeKeysStayTogetherUntilTheirCopiesFit(t *testing.T) {
 		c.requireContent("family/out/"+key, content)
 	}
 	c.RequireCommand(cliutil.ExitNotFound, "ls", "family/in/")
+}
+
+func TestLookAlikeKeysMoveInFullBucket(t *testing.T) {
+	c, contents := startCluster(t, nil), map[string][]byte{}
+	for _, key := range []string{"cafe\u0301", "caf\u00e9"} {
+		contents[key] = c.putNewContent("family/in/" + key)
+	}
+	c.setQuota("family", 2500)
+	var symptom error
+	directory, result := "family/out/", c.RunCommand("mv", "-r", "family/in/", "family/out/")
+	if result.ExitCode == cliutil.ExitConflict {
+		directory, symptom = "family/in/", errors.New("both keys stay in the source")
+	}
+	for key, content := range contents {
+		c.requireContent(directory+key, content)
+	}
+	testutil.ExpectFailure(t, "mv -r needs room in the quota for keys that differ only in Unicode normalization", symptom)
+}
+
+func TestCopyReusesPartlyComposedSpelling(t *testing.T) {
+	const stored, composed = "family/\u00e9te\u0301", "family/\u00e9t\u00e9"
+	c := startCluster(t, nil)
+	c.putNewContent(stored + "/first")
+	content := c.putNewContent("family/second")
+	c.RequireCommand(cliutil.ExitSuccess, "cp", "family/second", composed+"/second")
+	var symptom error
+	directory := stored
+	if c.WaitForAnswer(0, http.MethodHead, makePath("objects", stored+"/second"), nil).StatusCode == http.StatusNotFound {
+		directory, symptom = composed, errors.New("the copy is in a second directory that looks equal")
+	}
+	c.requireContent(directory+"/second", content)
+	testutil.ExpectFailure(t, "a command for a single name misses a stored spelling with composed and decomposed letters", symptom)
 }
 
 func TestMoveIsUndoneInFullBucketWhileItsDestinationExists(t *testing.T) {
