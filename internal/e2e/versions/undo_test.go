@@ -25,14 +25,19 @@ func (c testCluster) setQuota(bucket string, quotaBytes int) {
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "quota", "--bucket", bucket, fmt.Sprint(quotaBytes, "B"))
 }
 
-func (c testCluster) requireUsage(bucket string, expectedBytes int64) {
+func (c testCluster) readUsedBytes(bucket string) int64 {
 	c.T.Helper()
 	var usage struct {
 		TotalBytes int64 `json:"total_bytes"`
 	}
 	c.Require(json.Unmarshal(c.RequireStatus(http.StatusOK, http.MethodGet, "/v1/buckets/"+bucket+"/usage", nil).Body, &usage))
-	if usage.TotalBytes != expectedBytes {
-		c.T.Fatalf("bucket %s has %d bytes; expected %d", bucket, usage.TotalBytes, expectedBytes)
+	return usage.TotalBytes
+}
+
+func (c testCluster) requireUsage(bucket string, expectedBytes int64) {
+	c.T.Helper()
+	if usedBytes := c.readUsedBytes(bucket); usedBytes != expectedBytes {
+		c.T.Fatalf("bucket %s has %d bytes; expected %d", bucket, usedBytes, expectedBytes)
 	}
 }
 
@@ -256,6 +261,27 @@ func TestLookAlikeKeysMoveInFullBucket(t *testing.T) {
 		c.requireContent(directory+key, content)
 	}
 	testutil.ExpectFailure(t, "mv -r needs room in the quota for keys that differ only in Unicode normalization", symptom)
+}
+
+// mv -r copies each of these keys before it moves it.
+func TestUsageIsExactAfterMoveOntoCopy(t *testing.T) {
+	c, expectedBytes := startCluster(t, nil), int64(0)
+	for index := range 8 {
+		for _, key := range []string{"cafe\u0301", "caf\u00e9"} {
+			expectedBytes += int64(len(c.putNewContent(fmt.Sprint("family/in/", key, index))))
+		}
+	}
+	c.setQuota("family", 100_000)
+	c.RequireCommand(cliutil.ExitSuccess, "mv", "-r", "--overwrite", "family/in/", "family/out/")
+	checkUsage := func() error {
+		if usedBytes := c.readUsedBytes("family"); usedBytes != expectedBytes {
+			return fmt.Errorf("the bucket has %d bytes; expected %d", usedBytes, expectedBytes)
+		}
+		return nil
+	}
+	symptom := checkUsage()
+	c.WaitUntil(checkUsage)
+	testutil.ExpectIntermittentFailure(t, "the usage is too high just after a move onto a copy", symptom)
 }
 
 func TestCopyReusesPartlyComposedSpelling(t *testing.T) {
