@@ -153,6 +153,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [The regression scripts after the catalog log](regressions-after-catalog-log.md)
 - [Second reading of the changed tests](second-reading-of-tests.md)
 - [Reading of the tests that changed after `b7445b89`](reading-of-tests-after-b7445b89.md)
+- [Reading of the tests that changed after `9dc40cd5`](reading-of-tests-after-9dc40cd5.md)
 - [Failures of `make test-race` at a load average of 100 to 140](race-failures.md)
 - [Repeating a run of a shard simulation](repeatable-simulation.md)
 - [The time that CI takes](ci-time.md)
