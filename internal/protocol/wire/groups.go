@@ -15,7 +15,10 @@ import (
 //
 // It first raises the replica count toward IntendedReplicaCount, as far as the coordinators allow.
 func (d *Directory) AssignGroups() error {
-	d.Settings.ReplicaCount = max(d.Settings.ReplicaCount, min(d.IntendedReplicaCount, ChooseReplicaCount(len(d.CoordinatorAddresses))))
+	// A new directory shares its caller's settings, which other goroutines may read.
+	if raisedCount := min(d.IntendedReplicaCount, ChooseReplicaCount(len(d.CoordinatorAddresses))); raisedCount > d.Settings.ReplicaCount {
+		d.Settings.ReplicaCount = raisedCount
+	}
 	addresses, replicaCount := d.CoordinatorAddresses, int(d.Settings.ReplicaCount)
 	if len(addresses) < replicaCount {
 		return fmt.Errorf("%d replicas need as many coordinators, but there would be %d", replicaCount, len(addresses))
