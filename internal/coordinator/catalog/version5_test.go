@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -112,6 +113,42 @@ func TestBegunDeleteIsNotRefusedForLaterUploadOfItsFile(t *testing.T) {
 			t.Errorf("{%v} returned %v; expected %v, and the later upload to stay", test.command, err, test.expected)
 		}
 	}
+}
+
+func TestRetryOfInterruptedDeleteEndsAfterUndelete(t *testing.T) {
+	shard, fileID, requestKey := openVersion5Shard(t), makeFileID(1), []byte("request")
+	advanceClock := func(elapsed time.Duration) {
+		shard.now = shard.now.Add(elapsed)
+		nowMs := shard.now.UnixMilli()
+		requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_RecordClock{RecordClock: &wire.RecordClock{
+			ClockMs: nowMs, WallMs: nowMs, LatestWallMs: nowMs,
+		}}}).Err)
+	}
+	retryDelete := func() error {
+		return shard.execute(&catalogpb.RemoveReference{FileId: fileID, RequestKey: requestKey, OperationMs: shard.now.UnixMilli()}).Err
+	}
+	advanceClock(0)
+	shard.upload(fileID, 1, "version")
+	file, err := ReadFile(shard.db, fileID)
+	requireSuccess(t, err)
+	requireSuccess(t, shard.execute(&wire.NameCommand{Command: &wire.NameCommand_BeginFileDelete{BeginFileDelete: &wire.BeginFileDelete{
+		FileId: fileID, VolumeId: file.VolumeId, Generation: file.Generation, ReferenceVersion: file.ReferenceVersion, OperationMs: shard.now.UnixMilli(), RequestKey: requestKey,
+	}}}).Err)
+	advanceClock(maxDeferralTime)
+	undelete := &wire.NameCommand_AddReference{AddReference: &wire.FileReference{FileId: fileID, Reference: wire.NewReference(0, shard.now)}}
+	if status := shard.execute(&wire.NameCommand{Command: undelete}).Name.Status; status != wire.NameResult_STATUS_OK {
+		t.Fatalf("after maxDeferralTime, the undelete's reference has status %v; expected STATUS_OK", status)
+	}
+	advanceClock(changePeriod)
+	var symptom error
+	if err := retryDelete(); link.GetCode(err) == link.CodeUnavailable {
+		symptom = err
+	}
+	advanceClock(changePeriod)
+	if err := retryDelete(); link.GetCode(err) != link.CodeConflict || !shard.isCommitted(1) {
+		t.Fatalf("after two change periods, the retry returned %v; expected CodeConflict, and the file to stay", err)
+	}
+	testutil.ExpectFailure(t, "the retry of an interrupted delete by hash has no final result for over an hour after an undelete", symptom)
 }
 
 // changeAt commits newVersionedChange at a Unix time, which also dates its object.

@@ -52,19 +52,36 @@ func TestFilesOfLateHoldersAreServedAfterRecoveryEnds(t *testing.T) {
 	c.requireFiles(kept)
 }
 
-func TestPurgedContentIsNotServedFromLateCopy(t *testing.T) {
-	c := startCluster(t, nil)
-	backupPath := c.TakeBackup()
-	file, _ := c.uploadNewFile()
+// purgeContentOfLostUpload loses an upload to the name "photo" and the changes of applyLostChanges. After the recovery has ended,
+// it uploads the content to that name again and purges it. The only holder of the lost upload then returns.
+func (c testCluster) purgeContentOfLostUpload(applyLostChanges func(clustertest.File)) clustertest.File {
+	c.T.Helper()
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	backupPath, file := c.TakeBackup(), c.makeFile(0)
+	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("photo"), file.Content)
+	c.WaitForHolders(file, "online", len(c.peers))
+	applyLostChanges(file)
 	c.loseAllHoldersButFirst(backupPath)
 	c.requireRecovery(0, "--finish")
-	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath("photo"), file.Content)
 	c.RequireStatus(http.StatusNoContent, http.MethodDelete, getObjectPath("photo")+"?purge=true", nil)
 	c.startPeers(c.peers[0])
+	return file
+}
+
+func TestPurgedContentIsNotServedFromLateCopy(t *testing.T) {
+	c := startCluster(t, nil)
 	// If the known issue is fixed, make this an ordinary test.
-	c.waitUntilServed(file)
+	c.waitUntilServed(c.purgeContentOfLostUpload(func(clustertest.File) {}))
 	testutil.ExpectFailure(t, "purged content is served from a late peer's unrecorded copy", errors.New("the purged content has status 200"))
+}
+
+func TestLostUploadByHashOutlastsPurgeOfItsName(t *testing.T) {
+	c := startCluster(t, nil)
+	file := c.purgeContentOfLostUpload(func(file clustertest.File) { c.Upload(file.Content) })
+	c.waitUntilServed(file)
+	c.requireRecovery(1)
+	c.requireFiles(file)
 }
 
 // The first peer has a copy that a delete before the second loss covers, and the only copy of another file.
