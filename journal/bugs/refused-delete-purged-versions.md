@@ -39,9 +39,23 @@ The 503 follows the command's deadline, and so takes 5.5 s; 10 of the 341 races 
 A further model tester showed a regression of that fix: after an interrupted delete, copies and moves of a newly uploaded name got 503 for a minute. A new reference now passes if its source's is later than the decision, and an upload has followed that.
 The delete's retry also got 409, although it had purged 1,024 of 2,000 versions. If an upload has followed its recorded decision, it now purges the earlier versions and succeeds (`TestUploadAfterInterruptedDeleteByHashIsUsableAndOutlastsItsRetry`).
 The tester then showed the same 503 for a completion and for the removal of a delete marker, which now name their sources too.
-If a version is undeleted after that minute, neither 204 nor 409 is true. The retry then gets 503 until that name is deleted, or the request's record ends after one to two hours.
 
 A copy of a retained version could also succeed beside a delete that got 204, once a refused upload had stored the file again. It now reads the version again after it has its reference, which costs one read (`TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain`).
 
 An `attach` read the file and then uploaded it, so it stored content again that a concurrent delete had removed: 214 of 748 races had 204 and 200. It now adds its reference to the stored file first, as a copy does, and uploads with that reference.
 None of 1,640 races then had that result (`TestAttachmentBesideDeleteByHashIsAtomic`). It costs an attach one more commit, and after an interrupted delete it waits out the minute.
+
+## An undelete after an interrupted delete
+
+**Open.** That tester also killed a gateway after it had purged 1,024 of 2,000 versions, and undeleted one of the rest after the minute. Neither 204 nor 409 is then true, so the delete's retry gets 503, and nothing finishes the purge.
+The hash reference is gone, so the content goes with its last name or version. The 503 ends in two ways:
+
+- Someone deletes that name. On real processes, the retry then got 204, no version remained, and the read by hash got 404.
+- The request's record ends, after one to two hours. The shard then refuses the retry with 409, as it does any new request, although versions are purged. That ran only in the shard's test.
+
+**Failed attempt.** A reference that is added after the minute counted as following the delete, as an upload does. On real processes, the retry then purged the other versions and got 204, but a read by hash still got 200.
+So a successful delete left content that nobody had uploaded again. That is a wrong answer in place of a refusal, and was dropped.
+
+**Not built.** A deferral without an end would refuse every undelete of those versions if the client never retries. A leader that finishes the purge would need all shards within that minute, or the same deferral.
+
+**Test.** `TestRetryOfInterruptedDeleteEndsAfterUndelete` is the expected failure.

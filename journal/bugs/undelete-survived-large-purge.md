@@ -6,8 +6,8 @@
 
 **Fix.** The key's record of recent changes has the highest such ID. Neither an undelete nor the removal of a later version makes a version up to it the object. The tester's script then had 404 in 8 of 8 races.
 
-That left three gaps. Listings, reads and S3 copies by version ID found those versions until the purge reached them, in 5 of 5 races on real processes. They stayed if the gateway was killed.
-And by the code, a slow multipart completion could get its suggested ID below the bound, so that the purge would remove a version that was written after it.
+That first fix left three gaps, which `842ec8be` closed. Listings, reads and S3 copies by version ID found those versions until the purge reached them, in 5 of 5 races on real processes. They stayed if the gateway was killed.
+And by the code, a slow multipart completion could get its suggested ID below the bound, so that the purge would remove a version that was written after it. Since that commit:
 
 - Scans for clients skip the versions up to the bound, and no new version gets such an ID.
 - The first command adds an entry to the index by expiry, with which the leader finishes the purge after 10 s. Skipping alone would have hidden content that nobody removes.
