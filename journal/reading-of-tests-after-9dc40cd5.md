@@ -1,6 +1,6 @@
 # Reading of the tests that changed after `9dc40cd5`
 
-A model reviewer, which wrote none of these changes, read every change from `9dc40cd5` to `b469c9a0` to a test that existed, and to `internal/lab/check`.
+A model reviewer, which wrote none of these changes, read every change from `9dc40cd5` to `1d8e33ab` to a test that existed, and to `internal/lab/check`.
 A verdict rests on reading, unless it names a run. No planted bug was run. The reviewer's own changes had no second reader.
 
 | Test | Change | Verdict |
