@@ -33,6 +33,7 @@ func makeReleasedKey(reference []byte) []byte {
 
 func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 	result, isNewReference, sourceMs := &wire.NameResult{}, command.GetIsNewReference(), command.GetSourceReferenceMs()
+	isAttachment := command.GetIsAttachment()
 	switch command := command.GetCommand().(type) {
 	case *wire.NameCommand_SetBucket:
 		result = t.setBucketOnce(command.SetBucket)
@@ -55,8 +56,9 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 			result.Status = wire.NameResult_STATUS_NO_FILE
 		case isNewReference && t.isReferenceRemoved(reference):
 			result.Status = wire.NameResult_STATUS_EXPIRED
-		// The name of an upload that has followed the delete is none of its versions.
-		case isDeferredByDelete(file, wire.GetReferenceTime(reference)) && (!file.IsUploadedAfterDelete || sourceMs <= file.DeleteBegunMs):
+		// The name of an upload that has followed the delete is none of its versions. The delete has removed any earlier hash reference.
+		case isDeferredByDelete(file, wire.GetReferenceTime(reference)) &&
+			(!file.IsUploadedAfterDelete || sourceMs <= file.DeleteBegunMs && (!isAttachment || !file.HasHashReference)):
 			result.Status = wire.NameResult_STATUS_FILE_DELETING
 		default:
 			t.addReference(fileID, file, reference)

@@ -49,6 +49,9 @@ func (n *nameService) InspectDelete(ctx context.Context, request *wire.InspectDe
 			response.HasLoss = true
 			response.ReferencesBeforeLoss, err = catalog.ListReferencesBefore(reader, request.FileId, lossTimeMs)
 		}
+		if response.HasLoss && err == nil {
+			response.IsDeletedSinceLoss, err = catalog.IsDeletedSinceRollback(reader, n.Shard.GetMeta(), request.FileId)
+		}
 		return response, err
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -105,6 +106,38 @@ func TestUploadAfterInterruptedDeleteByHashIsUsableAndOutlastsItsRetry(t *testin
 	c.requireContent(makeObjectPath("later"), content)
 	c.RequireStatus(http.StatusNotFound, http.MethodPut, "/v1/buckets/"+bucket+"/undelete/earlier", nil)
 	c.RequireStatus(http.StatusOK, http.MethodPut, "/v1/buckets/"+bucket+"/undelete/copy", nil)
+}
+
+// attachAfterInterruptedDelete interrupts a delete by hash, calls uploadAgain, and returns the status of an attach.
+func (c testCluster) attachAfterInterruptedDelete(uploadAgain func(content []byte)) int {
+	content := makeContent()
+	c.putObject("earlier", content)
+	c.deleteObject("earlier")
+	c.interruptFileDelete(c.T.Context(), content)
+	uploadAgain(content)
+	response, err := c.SendRequest(0, http.MethodPut, fmt.Sprintf("%s?attach=%x", makeObjectPath("photo"), sha256.Sum256(content)), nil)
+	c.Require(err)
+	return response.StatusCode
+}
+
+func TestUploadByHashAfterInterruptedDeleteCanBeAttached(t *testing.T) {
+	c := startCluster(t)
+	if statusCode := c.attachAfterInterruptedDelete(func(content []byte) { c.Upload(content) }); statusCode != http.StatusOK {
+		t.Errorf("the attach has status %d; expected 200", statusCode)
+	}
+}
+
+func TestUploadByNameAfterInterruptedDeleteCanBeAttached(t *testing.T) {
+	c := startCluster(t)
+	var symptom error
+	switch statusCode := c.attachAfterInterruptedDelete(func(content []byte) { c.putObject("later", content) }); statusCode {
+	case http.StatusOK:
+	case http.StatusServiceUnavailable:
+		symptom = errors.New("the attach has status 503")
+	default:
+		t.Fatalf("the attach has status %d; expected 200", statusCode)
+	}
+	testutil.ExpectFailure(t, "after an interrupted delete by hash, content that was uploaded by name cannot be attached", symptom)
 }
 
 // The other name stands for an upload that has stored the file again, and will be refused.

@@ -52,6 +52,26 @@ func TestFilesOfLateHoldersAreServedAfterRecoveryEnds(t *testing.T) {
 	c.requireFiles(kept)
 }
 
+func TestUnrecordedFilesCanBeAttached(t *testing.T) {
+	c := startCluster(t, nil)
+	c.RequireStatus(http.StatusCreated, http.MethodPut, bucketPath, nil)
+	backupPath := c.TakeBackup()
+	first, _ := c.uploadNewFile()
+	second, _ := c.uploadNewFile()
+	c.loseAllHoldersButFirst(backupPath)
+	attachFile := func(key string, file clustertest.File) {
+		c.startPeers(c.peers[0])
+		c.waitUntilServed(file)
+		c.RequireStatus(http.StatusOK, http.MethodPut, getObjectPath(key)+"?attach="+file.Hash, nil)
+		c.requireContent(getObjectPath(key), file.Content)
+	}
+	attachFile("during-recovery", first)
+	c.KillNode(c.peers[0])
+	c.WaitForPeersOnline(len(c.peers) - 1)
+	c.requireRecovery(0, "--finish")
+	attachFile("after-recovery", second)
+}
+
 // purgeContentOfLostUpload loses an upload to the name "photo" and the changes of applyLostChanges. After the recovery has ended,
 // it uploads the content to that name again and purges it. The only holder of the lost upload then returns.
 func (c testCluster) purgeContentOfLostUpload(applyLostChanges func(clustertest.File)) clustertest.File {

@@ -283,8 +283,8 @@ func (s *Store) CountFileVersions(ctx context.Context, sha256 [32]byte) (int64, 
 
 // commitReference adds a reference to a stored file, once no delete by hash defers that. It returns the shard's last result.
 // sourceReference is that of the object or version that the write derives from, or nil.
-func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference, sourceReference []byte) (*wire.NameResult, error) {
-	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}, IsNewReference: true}
+func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference, sourceReference []byte, isAttachment bool) (*wire.NameResult, error) {
+	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}, IsNewReference: true, IsAttachment: isAttachment}
 	if len(sourceReference) == wire.ReferenceSize {
 		command.SourceReferenceMs = wire.GetReferenceTime(sourceReference)
 	}
@@ -297,6 +297,13 @@ func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference, 
 			return result, fmt.Errorf("%w: a delete by hash of the content is in progress", gateway.ErrUnavailable)
 		}
 	}
+}
+
+// mayBeUnrecorded reports whether the record of a file that its shard lacks may be part of an accepted loss.
+func (s *Store) mayBeUnrecorded(ctx context.Context, fileID []byte) (bool, error) {
+	shard := s.getFileShard(&wire.FileReference{FileId: fileID})
+	file, err := callShard(ctx, shard, wire.InspectDelete, &wire.InspectDeleteRequest{Shard: shard.index, FileId: fileID})
+	return file.GetHasLoss() && !file.GetIsDeletedSinceLoss(), err
 }
 
 // errVersionNotHeld means that the removal of a version must start again, with another hold.

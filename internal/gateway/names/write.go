@@ -241,12 +241,16 @@ func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Obje
 	sourceReference := object.Reference
 	object.Reference = wire.NewReference(nameShard.index, time.Now())
 	if upload == nil || upload.IsOfStoredFile {
-		result, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference}, sourceReference)
+		result, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference}, sourceReference, upload != nil)
+		isUnrecorded := false // The gateway has then found the content by a search of the peers, and the upload records it.
+		if upload != nil && result.GetStatus() == wire.NameResult_STATUS_NO_FILE {
+			isUnrecorded, err = s.mayBeUnrecorded(ctx, object.FileId)
+		}
 		if err != nil {
 			s.cancelChange(nameShard, object.FileId, object.Reference)
 		} else if result.Status == wire.NameResult_STATUS_EXPIRED {
 			err = fmt.Errorf("%w: the sweep has removed reference %x; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, object.Reference)
-		} else if result.Status != wire.NameResult_STATUS_OK {
+		} else if result.Status != wire.NameResult_STATUS_OK && !isUnrecorded {
 			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
 		}
 		if upload == nil || err != nil {

@@ -1217,8 +1217,10 @@ type NameCommand struct {
 	IsNewReference bool `protobuf:"varint,540,opt,name=is_new_reference,json=isNewReference,proto3" json:"is_new_reference,omitempty"`
 	// With add_reference: the time in the reference of the object or version that the write derives from, or zero.
 	SourceReferenceMs int64 `protobuf:"varint,545,opt,name=source_reference_ms,json=sourceReferenceMs,proto3" json:"source_reference_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With add_reference: the write names its content by hash, and so may derive from the file's hash reference.
+	IsAttachment  bool `protobuf:"varint,546,opt,name=is_attachment,json=isAttachment,proto3" json:"is_attachment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameCommand) Reset() {
@@ -1450,6 +1452,13 @@ func (x *NameCommand) GetSourceReferenceMs() int64 {
 		return x.SourceReferenceMs
 	}
 	return 0
+}
+
+func (x *NameCommand) GetIsAttachment() bool {
+	if x != nil {
+		return x.IsAttachment
+	}
+	return false
 }
 
 type isNameCommand_Command interface {
@@ -3797,7 +3806,7 @@ const file_wire_names_proto_rawDesc = "" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\fR\treference\x12\x1e\n" +
 	"\n" +
-	"is_expired\x18\xbc\x05 \x01(\bR\tisExpired\"\x9d\f\n" +
+	"is_expired\x18\xbc\x05 \x01(\bR\tisExpired\"\xc3\f\n" +
 	"\vNameCommand\x129\n" +
 	"\n" +
 	"set_bucket\x18\x01 \x01(\v2\x18.holdfast.wire.SetBucketH\x00R\tsetBucket\x12<\n" +
@@ -3824,7 +3833,8 @@ const file_wire_names_proto_rawDesc = "" +
 	"\x17release_lost_references\x18\xf8\x05 \x01(\v2$.holdfast.wire.ReleaseLostReferencesH\x00R\x15releaseLostReferences\x12U\n" +
 	"\x16add_dangling_reference\x18\xf9\x05 \x01(\v2\x1c.holdfast.wire.FileReferenceH\x00R\x14addDanglingReference\x12)\n" +
 	"\x10is_new_reference\x18\x9c\x04 \x01(\bR\x0eisNewReference\x12/\n" +
-	"\x13source_reference_ms\x18\xa1\x04 \x01(\x03R\x11sourceReferenceMsB\t\n" +
+	"\x13source_reference_ms\x18\xa1\x04 \x01(\x03R\x11sourceReferenceMs\x12$\n" +
+	"\ris_attachment\x18\xa2\x04 \x01(\bR\fisAttachmentB\t\n" +
 	"\acommand\"\xc9\x01\n" +
 	"\bAddShare\x12\x1b\n" +
 	"\tcharge_id\x18\x01 \x01(\fR\bchargeId\x12\x1c\n" +

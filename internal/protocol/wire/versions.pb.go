@@ -909,6 +909,8 @@ type InspectDeleteResponse struct {
 	References [][]byte `protobuf:"bytes,762,rep,name=references,proto3" json:"references,omitempty"`
 	// The time of an earlier attempt's BeginFileDelete, if that has not ended and an upload has followed it. Otherwise it is zero.
 	FollowedDecisionMs int64 `protobuf:"varint,763,opt,name=followed_decision_ms,json=followedDecisionMs,proto3" json:"followed_decision_ms,omitempty"`
+	// With has_loss: a client has deleted the file by hash since that loss, which covers its unrecorded copies.
+	IsDeletedSinceLoss bool `protobuf:"varint,546,opt,name=is_deleted_since_loss,json=isDeletedSinceLoss,proto3" json:"is_deleted_since_loss,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1006,6 +1008,13 @@ func (x *InspectDeleteResponse) GetFollowedDecisionMs() int64 {
 	return 0
 }
 
+func (x *InspectDeleteResponse) GetIsDeletedSinceLoss() bool {
+	if x != nil {
+		return x.IsDeletedSinceLoss
+	}
+	return false
+}
+
 var File_wire_versions_proto protoreflect.FileDescriptor
 
 const file_wire_versions_proto_rawDesc = "" +
@@ -1089,7 +1098,7 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\fR\n" +
 	"requestKey\x12)\n" +
-	"\x10lists_references\x18\x04 \x01(\bR\x0flistsReferences\"\xf2\x02\n" +
+	"\x10lists_references\x18\x04 \x01(\bR\x0flistsReferences\"\xa6\x03\n" +
 	"\x15InspectDeleteResponse\x12'\n" +
 	"\x0freference_count\x18\x01 \x01(\x04R\x0ereferenceCount\x12\x1f\n" +
 	"\vis_repeated\x18\x02 \x01(\bR\n" +
@@ -1104,7 +1113,8 @@ const file_wire_versions_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\xfa\x05 \x03(\fR\n" +
 	"references\x121\n" +
-	"\x14followed_decision_ms\x18\xfb\x05 \x01(\x03R\x12followedDecisionMsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x14followed_decision_ms\x18\xfb\x05 \x01(\x03R\x12followedDecisionMs\x122\n" +
+	"\x15is_deleted_since_loss\x18\xa2\x04 \x01(\bR\x12isDeletedSinceLossB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_versions_proto_rawDescOnce sync.Once
