@@ -43,7 +43,14 @@ The tester then showed the same 503 for a completion and for the removal of a de
 A copy of a retained version could also succeed beside a delete that got 204, once a refused upload had stored the file again. It now reads the version again after it has its reference, which costs one read (`TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain`).
 
 An `attach` read the file and then uploaded it, so it stored content again that a concurrent delete had removed: 214 of 748 races had 204 and 200. It now adds its reference to the stored file first, as a copy does, and uploads with that reference.
-None of 1,640 races then had that result (`TestAttachmentBesideDeleteByHashIsAtomic`). It costs an attach one more commit, and after an interrupted delete it waits out the minute.
+None of 1,640 races then had that result (`TestAttachmentBesideDeleteByHashIsAtomic`). It costs an attach one more commit.
+
+A model tester showed two regressions of that change on real processes:
+
+- After an accepted loss, 40 of 40 attaches of unrecorded files got 404, although reads served them. If the shard has had a loss, and no delete of the file by hash since, the attach now uploads the content without that reference (`TestUnrecordedFilesCanBeAttached`).
+  So, by the code, an attach of an unrecorded file can still succeed beside its delete by hash.
+- After an interrupted delete, an attach of content that was uploaded again got 503 for a minute. It now passes if the file has a hash reference, which only a later upload can have given it (`TestUploadByHashAfterInterruptedDeleteCanBeAttached`).
+  After an upload by name it still waits, because the file's shard cannot tell whether that upload was refused (`TestUploadByNameAfterInterruptedDeleteCanBeAttached`, an expected failure).
 
 ## An undelete after an interrupted delete
 
