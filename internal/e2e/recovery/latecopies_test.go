@@ -66,7 +66,7 @@ func TestUnrecordedFilesCanBeAttached(t *testing.T) {
 		c.requireContent(getObjectPath(key), file.Content)
 	}
 	attachFile("during-recovery", first)
-	c.KillNode(c.peers[0])
+	c.ApplyToNodes(c.KillNode, c.peers[0])
 	c.WaitForPeersOnline(len(c.peers) - 1)
 	c.requireRecovery(0, "--finish")
 	attachFile("after-recovery", second)
