@@ -21,3 +21,15 @@ A purge of all versions in one command was rejected, because a key can have mill
 
 **Cost.** A scan of versions takes a snapshot and one more read, and up to three more for each record while its shard has such a purge. It needs catalog version 5, and gateways of the fourth release do not skip.
 Until the purge ends, its versions count as usage and are readable by hash. If it takes over 10 s, the leader releases some references in the background, which can end shortly after the answer.
+
+## A second purge that finds nothing
+
+**Open.** A model tester killed a gateway in the purge of a key with 1,500 versions. `rm --purge --version` then exited with 3, and `rm -r --purge` with 0, while those versions' content was readable by hash for 9 s more. That is a regression of `842ec8be`.
+
+**Cause.** Both commands list the versions first, and `Store.PurgeVersion` reads its version. Those scans skip the versions of the unfinished purge, which keep their references until the leader resumes it.
+
+**Failed attempt.** `Store.PurgeVersion` sent its command even for a version that it did not find. On real processes the tester's script had the same result, because the commands send no purge after an empty listing.
+
+**Not built.** Listings that show those versions would bring back the bug above. A fix needs a listing for purges in the HTTP API and the client, or listings that finish a purge or wait for it.
+
+**Test.** `TestPurgeOfVersionAfterInterruptedLargePurgeRemovesContent` is the expected failure, for `Store.PurgeVersion`.
