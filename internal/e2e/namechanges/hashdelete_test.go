@@ -140,6 +140,52 @@ func TestUploadByNameAfterInterruptedDeleteCanBeAttached(t *testing.T) {
 	testutil.ExpectFailure(t, "after an interrupted delete by hash, content that was uploaded by name cannot be attached", symptom)
 }
 
+// interruptKeyedFileDelete stores content with one retained version, of the key "earlier", and interrupts its delete with idempotencyKey.
+func (c testCluster) interruptKeyedFileDelete(idempotencyKey string, content []byte) {
+	c.RequireStatus(http.StatusCreated, http.MethodPut, "/v1/files", content)
+	c.putObject("earlier", content)
+	c.deleteObject("earlier")
+	c.interruptFileDelete(c.newKeyedContext(idempotencyKey), content)
+	time.Sleep(2 * time.Millisecond) // References are dated in milliseconds.
+}
+
+func TestRetryOfInterruptedDeleteByHashKeepsOnlyLaterUploads(t *testing.T) {
+	uploadByHash := func(c testCluster, content []byte) {
+		if response := c.WaitForAnswer(0, http.MethodPut, "/v1/files", content); response.StatusCode != http.StatusOK && response.StatusCode != http.StatusCreated {
+			c.T.Fatalf("the upload has status %d: %s; expected 200 or 201", response.StatusCode, response.Body)
+		}
+	}
+	for caseName, uploadAgain := range map[string]func(c testCluster, content []byte){
+		"no upload":      nil,
+		"upload by hash": uploadByHash,
+		"upload by hash after the last purge": func(c testCluster, content []byte) {
+			c.Require(c.openStore(c.Client()).Purge(c.T.Context(), names.Name{Bucket: bucket, Key: "earlier"}))
+			uploadByHash(c, content)
+		},
+		"retained version": func(c testCluster, content []byte) {
+			c.putObject("later", content)
+			c.deleteObject("later")
+		},
+	} {
+		t.Run(caseName, func(t *testing.T) {
+			c, content := startCluster(t), makeContent()
+			c.interruptKeyedFileDelete("delete", content)
+			if uploadAgain != nil {
+				uploadAgain(c, content)
+			}
+			for range 2 {
+				c.requireFileDelete(content, "Idempotency-Key", "delete")
+			}
+			c.RequireStatus(http.StatusNotFound, http.MethodPut, "/v1/buckets/"+bucket+"/undelete/earlier", nil)
+			if uploadAgain != nil {
+				c.requireContent(makeFilePath(content), content)
+				c.requireFileDelete(content, "Idempotency-Key", "second-delete")
+			}
+			c.waitForDeletion(content)
+		})
+	}
+}
+
 // The other name stands for an upload that has stored the file again, and will be refused.
 func TestCopyOfPurgedVersionFailsAlthoughItsFileIsStoredAgain(t *testing.T) {
 	c, content, source := startCluster(t), makeContent(), names.Name{Bucket: bucket, Key: "source"}

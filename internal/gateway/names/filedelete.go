@@ -67,15 +67,15 @@ func (d *fileDelete) beginDelete(ctx context.Context) (isBegun bool, err error) 
 				file, err = d.inspectUsedReferences(ctx)
 			}
 		}
-		if err != nil || file.IsRepeated || file.ReferenceCount == 0 {
+		if err != nil || file.IsRepeated || file.ReferenceCount == 0 && file.FollowedDecisionMs == 0 {
 			return false, err
 		}
 		versionCount, _, err := d.listVersions(ctx)
 		if err != nil {
 			return false, err
 		}
-		if versionCount < file.ReferenceCount && file.FollowedDecisionMs != 0 {
-			// The earlier attempt may have purged versions, so this one finishes its work instead of being refused.
+		if file.FollowedDecisionMs != 0 {
+			// The earlier attempt may have purged versions, so this one finishes its work. A second decision would delete the later upload.
 			maps.DeleteFunc(d.versions, func(reference string, _ bool) bool {
 				return wire.GetReferenceTime([]byte(reference)) > file.FollowedDecisionMs
 			})
