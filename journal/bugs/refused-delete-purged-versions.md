@@ -52,6 +52,18 @@ A model tester showed two regressions of that change on real processes:
 - After an interrupted delete, an attach of content that was uploaded again got 503 for a minute. It now passes if the file has a hash reference, which only a later upload can have given it (`TestUploadByHashAfterInterruptedDeleteCanBeAttached`).
   After an upload by name it still waits, because the file's shard cannot tell whether that upload was refused (`TestUploadByNameAfterInterruptedDeleteCanBeAttached`, an expected failure).
 
+## A retry that deleted a later upload
+
+**Found by** a model tester, who killed a gateway after it had purged 1,024 of 2,000 versions, uploaded the content by hash, and retried the delete with its `Idempotency-Key`. The retry got 204, and the upload then got 404. So did a later upload by name that had become a retained version.
+
+**Cause.** The retry used its recorded decision only if the file had an object or a part. Otherwise it decided again, or ran as a plain delete if no version was left, and so took effect twice.
+
+**Fix.** Once an upload has followed the recorded decision, the retry always finishes that decision. Without such an upload, it deletes the file as before.
+
+**Test.** `TestRetryOfInterruptedDeleteByHashKeepsOnlyLaterUploads`, whose three cases with an upload fail without the fix. The tester's script passes on real processes in both of its cases.
+
+**Cost.** Such a retry needs every shard even if no version is left. A version counts as later by the time in its reference, so the retry still purges that of an upload by name that began before the decision.
+
 ## An undelete after an interrupted delete
 
 **Open.** That tester also killed a gateway after it had purged 1,024 of 2,000 versions, and undeleted one of the rest after the minute. Neither 204 nor 409 is then true, so the delete's retry gets 503, and nothing finishes the purge.
