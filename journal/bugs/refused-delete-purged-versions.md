@@ -78,3 +78,39 @@ So a successful delete left content that nobody had uploaded again. That is a wr
 **Not built.** A deferral without an end would refuse every undelete of those versions if the client never retries. A leader that finishes the purge would need all shards within that minute, or the same deferral.
 
 **Test.** `TestRetryOfInterruptedDeleteEndsAfterUndelete` is the expected failure.
+
+## A refused retry after an accepted loss
+
+**Open.** A model tester accepted a loss, ran `recover --finish`, and killed a gateway after its delete had purged 1,024 of 1,600 versions. After an upload of the content by name, the retry with the same `Idempotency-Key` got 409, which promises that nothing changed.
+That showed in 4 of 4 runs on real processes at 37fba265, and also at 9dc40cd5. Without the loss, the retry got 204 and purged the rest.
+
+**Cause.** `fileDelete.beginDelete` calls `correctReferences` whenever the shard has had a loss, which is permanent. That call refuses a file with a name before the retry looks at its recorded decision.
+
+**No fix was built,** for lack of time. The tester suggests skipping that call if `FollowedDecisionMs` is set. A trial build with that condition ended the symptom in one run of the test, and ran nothing else.
+
+**Test.** `TestRetryOfBegunDeleteAfterLossIsNotRefusedForLaterName` is the expected failure.
+
+## A refused upload beside a delete after an accepted loss
+
+**Open.** A model tester deleted content from before an accepted loss by hash, beside an upload of it that `If-None-Match: *` refused. Each content had one retained version, and there was no fault.
+In 296 of 943 races on real processes at 37fba265, the delete got 204 and a read 8 seconds later got 200. None of 244 did without the loss. The release f7709667 has the bug too.
+
+**Cause,** by the code. The removal of each version's reference calls `pinIfInherited`, which restores the hash reference that the decision had cleared. The refused upload sets `IsUploadedAfterDelete`, so `removeOrEndDelete` takes that reference for a later upload's, and keeps it.
+
+**No fix was built,** for lack of time. The tester suggests not pinning a file while `DeleteBegunMs` is set, which may also fix the next bug.
+
+**Test.** `TestDeleteByHashAfterLossRemovesFileDespiteRefusedUpload` is the expected failure.
+
+## A retry that leaves content from before an accepted loss
+
+**Open.** A model tester killed a gateway once its delete had purged all versions of content from before an accepted loss. An upload of that content was then refused with 412.
+The delete's retry got 204, and all gateways still served the content, also after `recover --finish`. That showed in 6 of 6 runs on real processes at 37fba265, and in neither of 2 without the upload.
+
+**Cause,** by the code. The purge pins the file, as in the previous section, and the refused upload counts as following the decision. The retry then only finishes that decision, and so keeps the hash reference.
+
+This is a regression of f77e9b42, the fix for [the retry that deleted a later upload](#a-retry-that-deleted-a-later-upload). Before it, a retry that found no version ran as a plain delete.
+That commit was kept because the loss that it fixed is worse: it destroyed an acknowledged upload, and needed no accepted loss.
+
+**No fix was built,** for lack of time.
+
+**Test.** `TestRetryOfBegunDeleteAfterLossRemovesFileDespiteRefusedUpload` is the expected failure.

@@ -108,6 +108,21 @@ func (c testCluster) openStore(cluster gateway.Cluster) *names.Store {
 	return store
 }
 
+// waitForClientCredential returns the credential of the test's requests. After an accepted loss it is not the directory's first.
+func (c testCluster) waitForClientCredential() (credential *wire.Credential) {
+	c.T.Helper()
+	accessKey := c.Manifest().S3.AccessKey
+	c.WaitUntil(func() error {
+		for _, credential = range c.Client().GetDirectory().GetCredentials() {
+			if credential.AccessKey == accessKey {
+				return nil
+			}
+		}
+		return fmt.Errorf("the directory has no credential with access key %s", accessKey)
+	})
+	return credential
+}
+
 // multipartUpload has one part.
 type multipartUpload struct {
 	testCluster

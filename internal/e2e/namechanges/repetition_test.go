@@ -31,7 +31,7 @@ import (
 func (c testCluster) newKeyedContext(idempotencyKey string) context.Context {
 	file, err := identity.LoadClusterFile(c.Manifest().ClusterFile)
 	c.Require(err)
-	credential := auth.DeriveCredential(identity.NewAuthority(file.Key), c.Client().GetDirectory().Credentials[0])
+	credential := auth.DeriveCredential(identity.NewAuthority(file.Key), c.waitForClientCredential())
 	request := httptest.NewRequestWithContext(c.T.Context(), http.MethodPut, "/", nil)
 	request.Header.Set("Idempotency-Key", idempotencyKey)
 	return auth.NewActorContext(c.T.Context(), request, credential, "")
