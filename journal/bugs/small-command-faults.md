@@ -20,3 +20,8 @@
 
 **Not changed.** Java 17's `HttpClient` gets 411 for an empty upload over HTTP/2, because it ends the stream without a length. HTTP/2 allows that request, and HTTP allows that answer.
 The gateway cannot tell it from `curl -X PUT` without a body, which [once emptied objects](success-without-storing.md), and HAProxy passes it on as HTTP/1.1 without a length. The manual now names the case.
+
+## A partial file that outlasts the rerun
+
+**Open.** A model tester ran four overlapping `get` commands, and stopped some of them. In 40 seconds of such trials at 37fba265, their shared partial file outlasted a successful rerun 21 times. No output was wrong, and 9dc40cd5 has the fault too.
+For lack of time, the cause was not examined, and no fix or test was built.
