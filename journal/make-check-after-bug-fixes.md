@@ -11,6 +11,20 @@ The first run was stopped after seed 12, so that the others had the stricter che
 
 No file was lost, and no answer was wrong. [The fourth release's failures](make-check-with-new-features.md#open-failures) of `copy-limit` and `delete-visible` did not recur.
 
+## The last product change
+
+At `37fba265`, all 21 seeds ran once, seven at a time, beside CI and other clusters. The load average was above 300 on 32 cores when both failures occurred. **19 seeds passed.** None of the 29.4 million requests lost a file or got a wrong answer.
+
+| Seed | Violations | Reading of the history |
+| --- | --- | --- |
+| 1 | One of `repair-storm` | A link stalled while twelve peers were down, which left a file with two reachable copies. Nine seconds after the stall, a peer that had not restarted stored a ninth copy, within the limit of twelve. That fits [a delayed write](bugs/delayed-repair-write-adds-copy.md#without-a-restart), but no log names the write. |
+| 8 | Nine of `convergence` | The last fault ended at 160 s. The checker recorded a stall of the machine at 288 s, and the shards then had elections. The violations that were read are 503s of the final audit at 292 to 297 s, whose lookups timed out. Starved coordinators are the probable cause. |
+
+Neither seed was run again, and no full run had an idle machine. `make check-upgrade` passed from all four releases at that commit.
+
+A model tester who wrote none of the fixes checked 196,566 requests under 225 faults at that commit with another checker, and found nothing undocumented. Its targeted races found [three wrong answers after an accepted loss](bugs/refused-delete-purged-versions.md).
+At `bcd985f7`, it also saw content stay readable after its purge once in about 6,500 trials. That did not repeat, and was not traced.
+
 ## Exemptions
 
 | Exemption | Result |
@@ -37,3 +51,6 @@ At the second commit, the checker found 70 of the 72 planted bugs, and no script
 | `EmptySlotsBlockRepair` | An upload now avoids peers that report too little space, so they had no empty slots. | The overlay also ignores those reports. |
 
 Both then broke their rules in one run each, and no rule without the overlay.
+
+At `1d8e33ab`, on a busy machine, `make check-planted-bugs` failed with 70 of 72 again, for two other bugs. With `OneStoreIsReadQuorum`, the catalog stopped answering, which broke `convergence` instead of the expected rule. `CopyReportsAreDropped` broke no rule.
+Each then broke its rule in two of two runs. So their scripts depend on timing, which was not fixed.
