@@ -74,6 +74,9 @@ var fixtures = map[string]*fixture{
 	restoredFixtureName: {catalogVersion: 3, ending: endingRecovered, serverCount: 3, basePort: 9731},
 	"v4-killed":         {catalogVersion: 4, ending: endingKilled, serverCount: 3, basePort: 9751},
 	"v4-restored":       {catalogVersion: 4, ending: endingRecovered, serverCount: 1, basePort: 9771},
+	"v5-killed":         {catalogVersion: 5, ending: endingKilled, serverCount: 3, basePort: 9791},
+	"v5-recovering":     {catalogVersion: 5, ending: endingRestored, serverCount: 1, basePort: 9811},
+	"v5-restored":       {catalogVersion: 5, ending: endingRecovered, serverCount: 1, basePort: 9831},
 }
 
 // makeStoredFile returns the same content in every release.
@@ -136,6 +139,9 @@ func TestWriteStoredCluster(t *testing.T) {
 	if f.catalogVersion >= wire.CatalogVersion2 {
 		mustSucceed(c.API.SetBucketSettings(t.Context(), storedBucket, client.BucketSettings{PublicRead: true}))(t)
 		c.Require(os.WriteFile(c.getPath(credentialName), mustSucceed(c.runOldCommand("credentials", "create", "limited", "--bucket", storedBucket))(t), 0o600))
+	}
+	if f.catalogVersion >= wire.CatalogVersion5 {
+		c.writeStoredNames()
 	}
 	c.WaitUntil(c.checkUptimeHistory)
 	mustSucceed(c.runOldCommand("backup", c.getPath(backupName)))(t)

@@ -46,7 +46,8 @@ func TestStoredClustersOpen(t *testing.T) {
 				t.Fatal("no shard has an entry that all of its replicas have yet to apply")
 			}
 			c.upgradeNodes(c.listAllNodes()...)
-			if f.ending == endingRestored {
+			// The releases with log stores have resumed the credentials before the cluster was stored.
+			if f.ending == endingRestored && f.catalogVersion < wire.CatalogVersion4 {
 				c.RequireStatus(http.StatusUnauthorized, http.MethodGet, "/v1/buckets", nil)
 				c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "credentials", "resume", "--all")
 			}
@@ -66,6 +67,9 @@ func TestStoredClustersOpen(t *testing.T) {
 			}
 			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify", "--names")
 			c.requireRetention()
+			if f.catalogVersion >= wire.CatalogVersion5 {
+				c.requireStoredNames(f.ending >= endingRestored)
+			}
 			if f.catalogVersion >= wire.CatalogVersion4 {
 				c.WaitUntil(c.checkCatalogVersion)
 			}
@@ -79,7 +83,7 @@ func TestStoredClustersOpen(t *testing.T) {
 
 func TestStoredBackupsRestore(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"v1", "v2-restored", "v3-recovering", "v4-restored"} {
+	for _, name := range []string{"v1", "v2-restored", "v3-recovering", "v4-restored", "v5-killed"} {
 		t.Run(name, func(t *testing.T) {
 			c := openFixture(t, name)
 			c.ApplyToNodes(c.WipeNode, c.ListServers()...)
@@ -91,6 +95,9 @@ func TestStoredBackupsRestore(t *testing.T) {
 			c.requireContent("/v1/files/"+storedDeletedFile.Hash, nil)
 			c.requireFiles(storedLateFile, c.Upload(clustertest.MakeContent(100)))
 			c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "fsck", "--verify", "--names")
+			if fixtures[name].catalogVersion >= wire.CatalogVersion5 {
+				c.requireStoredNames(true)
+			}
 		})
 	}
 }
