@@ -53,6 +53,8 @@ type Config struct {
 	SkipsUplinkMeasurement bool
 	// IgnoresDiskSize declares a quota above the disk's size unchanged, for a peer that stands for another computer.
 	IgnoresDiskSize bool
+	// WrapStore, if not nil, returns the store that the peer serves, so that a test can add copies that are on no disk.
+	WrapStore func(*pack.Store) Store
 	// Updates, if not nil, lets the archive update the program. Run then may return ErrUpdated.
 	Updates *Updates
 	// IsOnTrial reports that the previous program runs this one. Run then installs no update, and may return ErrSuperseded.
@@ -65,7 +67,7 @@ type daemon struct {
 	directoryInfo                os.FileInfo
 	diskBytes                    int64 // 0 if unknown or ignored
 	logger                       *slog.Logger
-	store                        *pack.Store
+	store                        Store
 	uplink                       atomic.Pointer[link.Uplink]
 	bootID                       uint64
 	removals                     removalFence
@@ -232,7 +234,7 @@ func (d *daemon) run(ctx context.Context, config Config) (err error) {
 	}
 	d.defaultReserveBytes = min(diskBytes/freeSpaceDivisor, maxKeptFreeBytes)
 	options := pack.Options{QuotaBytes: settings.QuotaBytes, KeptFreeBytes: d.getReserveBytes(&settings), Logger: d.logger}
-	if d.store, err = pack.Open(d.directory, options); err != nil {
+	if d.store, err = openStore(config, options); err != nil {
 		return err
 	}
 	defer d.store.Close()
