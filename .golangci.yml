@@ -27,6 +27,8 @@ linters:
       forbid:
         - pattern: \.NewIter$
           msg: use pebbleutil.NewIterator, which keeps its error across seeks
+        - pattern: ^os\.MkdirAll$
+          msg: use fsutil.CreateDirectory, which syncs each new entry
   exclusions:
     generated: strict
     presets:
@@ -34,6 +36,9 @@ linters:
     rules:
       - path: _test\.go
         linters: [bodyclose]
+      # Nothing in these directories must survive a power loss. A download can be repeated.
+      - path: _test\.go|internal/(lab|e2e|gateway/cache)/|internal/gateway/upload/spool\.go|internal/cli/get\.go
+        text: os\.MkdirAll
 
 formatters:
   enable:

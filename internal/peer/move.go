@@ -34,7 +34,7 @@ type Move struct {
 
 // CheckDestination returns an error unless the destination, which it creates, has no peer and has room for the source's packs.
 func (m *Move) CheckDestination() error {
-	if err := os.MkdirAll(m.Destination, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(m.Destination); err != nil {
 		return err
 	}
 	destinationBytes := pack.MeasureBytes(m.Destination)
@@ -95,7 +95,7 @@ func (m *Move) copyLockedFiles(ctx context.Context, reportProgress func(float64)
 		return err
 	}
 	packDirectory := filepath.Dir(pack.GetIdentityCopyPath(m.Destination))
-	if err := os.MkdirAll(packDirectory, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(packDirectory); err != nil {
 		return err
 	}
 	paths := append(packPaths, slices.DeleteFunc(slices.Clone(stateFileNames), func(name string) bool { return name == IdentityFileName || !hasFile(m.Source, name) })...)

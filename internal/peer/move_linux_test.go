@@ -2,8 +2,10 @@ package peer
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -39,5 +41,28 @@ func TestMoveReadsBackFromDisk(t *testing.T) {
 	}))
 	if !isEvicted {
 		t.Fatal("the end of the new pack stayed in the page cache throughout the read-back")
+	}
+}
+
+// A directory is opened only to sync it, which inotify reports.
+func TestMoveSyncsParentOfEachNewDirectory(t *testing.T) {
+	root := t.TempDir()
+	watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	testutil.RequireNoError(t, err)
+	defer unix.Close(watcher)
+	_, err = unix.InotifyAddWatch(watcher, root, unix.IN_OPEN)
+	testutil.RequireNoError(t, err)
+	m := &Move{Source: t.TempDir(), Destination: filepath.Join(root, "first", "second", "third")}
+	testutil.RequireNoError(t, m.CheckDestination())
+
+	events := make([]byte, 4096)
+	byteCount, _ := unix.Read(watcher, events) // Without an event it fails with EAGAIN.
+	var openedNames []string
+	for events = events[:max(byteCount, 0)]; len(events) > 0; {
+		end := unix.SizeofInotifyEvent + int(binary.NativeEndian.Uint32(events[unix.SizeofInotifyEvent-4:]))
+		openedNames, events = append(openedNames, unix.ByteSliceToString(events[unix.SizeofInotifyEvent:end])), events[end:]
+	}
+	if !slices.Contains(openedNames, "") || !slices.Contains(openedNames, "first") {
+		t.Fatalf("the opened directories are %q; expected the watched one, whose name is empty, and \"first\"", openedNames)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
@@ -90,7 +91,7 @@ func EvictCache(path string) error {
 // LockDirectory creates the directory if necessary and locks it exclusively, without waiting.
 // The operating system releases the lock when the process ends.
 func LockDirectory(path string) (unlock func() error, err error) {
-	if err := createDirectory(filepath.Clean(path)); err != nil {
+	if err := CreateDirectory(path); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(path, LockFileName))
@@ -104,13 +105,16 @@ func LockDirectory(path string) (unlock func() error, err error) {
 	return lock.Unlock, nil
 }
 
-// createDirectory creates a directory and its missing parents, and syncs each new entry.
-func createDirectory(path string) error {
+// CreateDirectory creates a directory and its missing parents with mode 0700, and syncs each new entry.
+func CreateDirectory(path string) error {
+	path = filepath.Clean(path)
 	parent := filepath.Dir(path)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return &fs.PathError{Op: "mkdir", Path: path, Err: syscall.ENOTDIR}
+	} else if !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := createDirectory(parent); err != nil {
+	if err := CreateDirectory(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

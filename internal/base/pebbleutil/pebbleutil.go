@@ -3,6 +3,7 @@ package pebbleutil
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,4 +20,19 @@ func SyncDirectory(filesystem vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory creates a directory and its missing parents with mode 0700, and syncs each new entry. It also syncs
+// the entry of a directory that exists, which a killed process may have left unsynced.
+func CreateDirectory(filesystem vfs.FS, path string) error {
+	parent := filesystem.PathDir(path)
+	if _, err := filesystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err := CreateDirectory(filesystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := filesystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(filesystem, parent)
 }

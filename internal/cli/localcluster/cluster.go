@@ -65,7 +65,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := completeOptions(&options); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(options.Directory); err != nil {
 		return nil, err
 	}
 	unlock, err := fsutil.LockDirectory(options.Directory)
@@ -140,7 +140,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 
 func createSubdirectories(directory string) error {
 	for _, name := range []string{nodesDirectoryName, logsDirectoryName, invitationsDirectoryName} {
-		if err := os.MkdirAll(filepath.Join(directory, name), 0o700); err != nil {
+		if err := fsutil.CreateDirectory(filepath.Join(directory, name)); err != nil {
 			return err
 		}
 	}

@@ -34,10 +34,7 @@ func (h *Host) getPath(groupID uint32, suffix string) string {
 // scanDirectory loads the tombstones, deletes temporary files and returns the IDs of the groups that have a database.
 func (h *Host) scanDirectory() ([]uint32, error) {
 	filesystem := h.config.filesystem
-	if err := filesystem.MkdirAll(h.config.Directory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := pebbleutil.SyncDirectory(filesystem, filesystem.PathDir(h.config.Directory)); err != nil {
+	if err := pebbleutil.CreateDirectory(filesystem, h.config.Directory); err != nil {
 		return nil, err
 	}
 	names, err := filesystem.List(h.config.Directory)

@@ -27,11 +27,7 @@ const (
 
 // preventDowngrade keeps an earlier release from starting, which would ignore the log store and serve from outdated files.
 func preventDowngrade(spoolDirectory string) error {
-	marker := filepath.Join(spoolDirectory, downgradeMarkerName)
-	if err := os.MkdirAll(filepath.Join(marker, "keep"), 0o700); err != nil {
-		return err
-	}
-	return errors.Join(fsutil.SyncDirectory(marker), fsutil.SyncDirectory(spoolDirectory), fsutil.SyncDirectory(filepath.Dir(spoolDirectory)))
+	return fsutil.CreateDirectory(filepath.Join(spoolDirectory, downgradeMarkerName, "keep"))
 }
 
 func (d *daemon) readStoredPosition(_ context.Context, request *wire.ShardRequest) (*wire.HistoryPosition, error) {

@@ -72,7 +72,7 @@ func (s *store) storePart(_ context.Context, request *wire.ArchivePart, part []b
 
 // prepareDirectory makes room for another file.
 func (s *store) prepareDirectory() error {
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(s.directory); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(s.directory)

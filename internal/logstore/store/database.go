@@ -114,10 +114,10 @@ func (o Options) getPath(elements ...string) string {
 
 func (d *database) createDirectories() error {
 	filesystem := d.options.Filesystem
-	if err := filesystem.MkdirAll(d.options.getPath(snapshotDirectoryName), 0o700); err != nil {
+	if err := pebbleutil.CreateDirectory(filesystem, d.options.Directory); err != nil {
 		return err
 	}
-	return errors.Join(pebbleutil.SyncDirectory(filesystem, d.options.Directory), pebbleutil.SyncDirectory(filesystem, filesystem.PathDir(d.options.Directory)))
+	return pebbleutil.CreateDirectory(filesystem, d.options.getPath(snapshotDirectoryName))
 }
 
 func (d *database) checkFormatVersion() error {

@@ -125,10 +125,7 @@ func reinstateSnapshots(options Options) error {
 func moveSnapshots(options Options, names []string, sourceParent, targetParent string) error {
 	filesystem := options.Filesystem
 	source, target := filesystem.PathJoin(sourceParent, snapshotDirectoryName), filesystem.PathJoin(targetParent, snapshotDirectoryName)
-	if err := filesystem.MkdirAll(target, 0o700); err != nil {
-		return err
-	}
-	if err := pebbleutil.SyncDirectory(filesystem, targetParent); err != nil {
+	if err := pebbleutil.CreateDirectory(filesystem, target); err != nil {
 		return err
 	}
 	for _, name := range names {

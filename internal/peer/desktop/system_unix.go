@@ -74,7 +74,7 @@ func (p Profile) setLoginItem(isEnabled bool) error {
 		}
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := fsutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return fsutil.WriteFileAtomic(path, []byte(content), 0o644)

@@ -17,7 +17,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
@@ -116,7 +116,7 @@ func newStore(dataDirectory string, options Options) (*Store, error) {
 	directory := filepath.Join(dataDirectory, packDirectoryName)
 	if options.FileSystem == nil {
 		options.FileSystem = OSFileSystem{}
-		if err := os.MkdirAll(directory, 0o700); err != nil {
+		if err := fsutil.CreateDirectory(directory); err != nil {
 			return nil, err
 		}
 	}
