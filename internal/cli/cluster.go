@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/localcluster"
 	"github.com/selwyn-commons/holdfast/internal/gateway/gatewayd"
@@ -16,6 +17,12 @@ import (
 
 // maxLocalPeerCount keeps the launcher, which has a thread per node, below the Go runtime's limit of 10,000 threads.
 const maxLocalPeerCount = 9000
+
+const (
+	localGatewayCacheBytes = 256 << 20
+	// minLocalServerBytes is the least budget of each server. A budget is a limit, so their sum may exceed the machine's memory.
+	minLocalServerBytes = 2 << 30
+)
 
 type clusterUpFlags struct {
 	directory                  string
@@ -29,7 +36,7 @@ type clusterUpFlags struct {
 }
 
 func newClusterCommand() *cobra.Command {
-	f := &clusterUpFlags{cacheBytes: gatewayd.DefaultCacheBytes, diskCacheBytes: gatewayd.DefaultDiskCacheBytes}
+	f := &clusterUpFlags{cacheBytes: localGatewayCacheBytes, diskCacheBytes: gatewayd.DefaultDiskCacheBytes}
 	up := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -86,6 +93,7 @@ func (f *clusterUpFlags) buildOptions(command *cobra.Command) (localcluster.Opti
 		}
 	}
 	options.PublicRead = f.publicRead
+	options.ServerMemoryBytes = max(memorybudget.Detect().GetShare(int64(options.GatewayCount+options.CoordinatorCount)), minLocalServerBytes)
 	if options.GatewayCacheBytes = int64(f.cacheBytes); f.cacheBytes == 0 {
 		options.GatewayCacheBytes = -1
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/selwyn-commons/holdfast/client"
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -33,8 +34,8 @@ The store announces itself to the coordinators, which prefer it to the gateways'
 				return err
 			}
 			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
-			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
-				config.Logger = logger
+			return server.runServer(command, func(ctx context.Context, logger *slog.Logger, budget memorybudget.Budget) error {
+				config.Logger, config.Memory = logger, budget
 				return storehost.Run(ctx, config)
 			})
 		},

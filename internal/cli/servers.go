@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/coordinator"
@@ -23,6 +24,7 @@ type serverFlags struct {
 	clusterFilePath  string
 	linkAddress      string
 	advertiseAddress string
+	memoryBytes      cliutil.ByteSize
 }
 
 func (f *serverFlags) addFlags(command *cobra.Command) {
@@ -31,7 +33,18 @@ func (f *serverFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.clusterFilePath, "cluster-file", "", "the file that 'holdfast init' wrote")
 	flags.StringVar(&f.linkAddress, "link-address", "", "host:port to listen on for other nodes")
 	flags.StringVar(&f.advertiseAddress, "advertise-address", "", "host:port that other nodes dial (default: --link-address)")
+	flags.Var(&f.memoryBytes, "memory-bytes", "memory budget, from which the sizes of caches and indexes follow (default: the machine's or container's memory)")
 	cliutil.RequireFlags(command, "data-directory", "cluster-file", "link-address")
+}
+
+// runServer is RunRole within the memory budget.
+func (f *serverFlags) runServer(command *cobra.Command, run func(context.Context, *slog.Logger, memorybudget.Budget) error) error {
+	if f.memoryBytes != 0 && f.memoryBytes < memorybudget.MinBytes {
+		return cliutil.UsageErrorf("--memory-bytes is %v; expected at least %v", f.memoryBytes, cliutil.ByteSize(memorybudget.MinBytes))
+	}
+	budget := cmp.Or(memorybudget.Budget(f.memoryBytes), memorybudget.Detect())
+	defer budget.Enforce()()
+	return f.RunRole(command, func(ctx context.Context, logger *slog.Logger) error { return run(ctx, logger, budget) })
 }
 
 // loadClusterFile also resolves and checks the advertised address.
@@ -55,21 +68,20 @@ func newCoordinatorCommand() *cobra.Command {
 				return err
 			}
 			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
-			if !command.Flags().Changed("indexed-files") {
-				config.IndexedFiles = coordinator.ChooseIndexedFiles()
-			}
-			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
-				config.Logger = logger
+			return server.runServer(command, func(ctx context.Context, logger *slog.Logger, budget memorybudget.Budget) error {
+				if config.Logger, config.Memory = logger, budget; !command.Flags().Changed("indexed-files") {
+					config.IndexedFiles = coordinator.ChooseIndexedFiles(budget)
+				}
 				return markConflict(coordinator.Run(ctx, config))
 			})
 		},
 	}
 	server.addFlags(command)
 	command.Flags().StringVar(&config.MetricsAddress, "metrics-address", "", "host:port that serves /metrics and /healthz without authentication (default: off)")
-	command.Flags().Int64Var(&config.IndexedFiles, "indexed-files", coordinator.DefaultIndexedFiles,
-		"most files that are kept in memory for lookups, at up to 100 bytes each; the others are read from disk. The default is lowered to a quarter of the memory")
+	command.Flags().Int64Var(&config.IndexedFiles, "indexed-files", 0,
+		"most files that are kept in memory for lookups, at up to 66 bytes each; the others are read from disk (default: a third of --memory-bytes)")
 	command.Flags().Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes",
-		"size of the cache of the catalog's blocks, which can take twice that memory; 0 selects an eighth of the memory")
+		"size of the cache of the catalog's blocks (default: an eighth of --memory-bytes)")
 	command.Flags().BoolVar(&config.TrustDisk, "trust-disk", false,
 		"let a majority of coordinators start without the log stores' confirmation; can lose acknowledged data if their disks are old copies")
 	return command
@@ -77,7 +89,7 @@ func newCoordinatorCommand() *cobra.Command {
 
 func newGatewayCommand() *cobra.Command {
 	var server serverFlags
-	config := gatewayd.Config{CacheBytes: gatewayd.DefaultCacheBytes, DiskCacheBytes: gatewayd.DefaultDiskCacheBytes, MaxFileBytes: gatewayd.DefaultMaxFileBytes}
+	config := gatewayd.Config{DiskCacheBytes: gatewayd.DefaultDiskCacheBytes, MaxFileBytes: gatewayd.DefaultMaxFileBytes}
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run a gateway, which serves clients and connects peers",
@@ -97,11 +109,9 @@ func newGatewayCommand() *cobra.Command {
 					return cliutil.UsageErrorf("--public-url: %w", err)
 				}
 			}
-			if config.CacheBytes == 0 && !command.Flags().Changed("disk-cache-bytes") {
-				config.DiskCacheBytes = 0
-			}
-			return server.RunRole(command, func(ctx context.Context, logger *slog.Logger) error {
-				config.Logger, config.OpenSession = logger, openOperatorSession
+			return server.runServer(command, func(ctx context.Context, logger *slog.Logger, budget memorybudget.Budget) error {
+				config.Logger, config.OpenSession, config.Memory = logger, openOperatorSession, budget
+				applyGatewayCacheDefaults(&config, command.Flags().Changed)
 				return markConflict(gatewayd.Run(ctx, config))
 			})
 		},
@@ -116,10 +126,11 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringSliceVar(&config.S3Domains, "s3-domain", nil, "host name of the S3 endpoint, under which BUCKET.DOMAIN addresses a bucket; may be repeated")
 	flags.StringVar(&config.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate chain; enables HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of the certificate")
-	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes", "size of the cache in memory; 0 also disables the disk cache, unless its size is given")
+	flags.Var((*cliutil.ByteSize)(&config.CacheBytes), "cache-bytes",
+		"size of the cache in memory; 0 also disables the disk cache, unless its size is given (default: a sixteenth of --memory-bytes)")
 	flags.Var((*cliutil.ByteSize)(&config.DiskCacheBytes), "disk-cache-bytes", "size of the cache in the data directory; 0 disables it")
-	config.LocationIndexBytes = gatewayd.DefaultLocationIndexBytes
-	flags.Var((*cliutil.ByteSize)(&config.LocationIndexBytes), "location-index-bytes", "memory for the locations of files, which reads use while no coordinator answers")
+	flags.Var((*cliutil.ByteSize)(&config.LocationIndexBytes), "location-index-bytes",
+		"most memory for the locations of files, which reads use while no coordinator answers (default: a third of --memory-bytes)")
 	flags.BoolVar(&config.PartitionCache, "partition-cache", true, "cache each block on one gateway, which the others ask before the peers")
 	flags.Var((*cliutil.ByteSize)(&config.MaxFileBytes), "max-file-bytes", "size of the largest upload")
 	flags.BoolVar(&config.PublicRead, "public-read", false, "allow reads by hash, and by name outside private prefixes, without a token")
@@ -129,6 +140,19 @@ func newGatewayCommand() *cobra.Command {
 	cobra.CheckErr(flags.MarkHidden("size-scale"))
 	command.MarkFlagsRequiredTogether("tls-certificate-file", "tls-key-file")
 	return command
+}
+
+// applyGatewayCacheDefaults sets the sizes whose flags were not given.
+func applyGatewayCacheDefaults(config *gatewayd.Config, isGiven func(flagName string) bool) {
+	if !isGiven("cache-bytes") {
+		config.CacheBytes = config.Memory.GetShare(gatewayd.CacheDivisor)
+	}
+	if !isGiven("location-index-bytes") {
+		config.LocationIndexBytes = config.Memory.GetShare(gatewayd.LocationIndexDivisor)
+	}
+	if config.CacheBytes == 0 && !isGiven("disk-cache-bytes") {
+		config.DiskCacheBytes = 0
+	}
 }
 
 // markConflict gives a server's refusal of its data directory the exit code of a conflict.

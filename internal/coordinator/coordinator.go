@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/ballast"
 	"github.com/selwyn-commons/holdfast/internal/base/batch"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/cluster/lease"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -51,8 +53,9 @@ type Config struct {
 	TrustDisk bool
 	// IndexedFiles bounds the files that the coordinator keeps in memory for lookups. Zero reads each from disk.
 	IndexedFiles int64
-	// CacheBytes is consensus.Config.CacheBytes.
+	// CacheBytes is consensus.Config.CacheBytes. The default follows from Memory.
 	CacheBytes int64
+	Memory     memorybudget.Budget
 	Logger     *slog.Logger
 }
 
@@ -108,6 +111,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.IndexedFiles < 0 {
 		return fmt.Errorf("indexed-files is %d; expected 0 or more", config.IndexedFiles)
 	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, consensus.ChooseCacheBytes(config.Memory))
 	defer ballast.Reserve()()
 	unlock, err := fsutil.LockDirectory(config.DataDirectory)
 	if err != nil {

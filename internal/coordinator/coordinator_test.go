@@ -148,7 +148,7 @@ func lookUpLocations(t *testing.T, caller link.Caller, ids ...crypt.FileID) (loc
 }
 
 func TestBatchAgreesWithSingleLookups(t *testing.T) {
-	for name, indexedFiles := range map[string]int64{"full index": DefaultIndexedFiles, "partial index": 2, "no index": 0} {
+	for name, indexedFiles := range map[string]int64{"full index": ChooseIndexedFiles(0), "partial index": 2, "no index": 0} {
 		t.Run(name, func(t *testing.T) {
 			_, ids, leader := startFilledCluster(t, indexedFiles)
 			single, err := wire.Lookup.Call(t.Context(), leader, &wire.LookupRequest{FileId: ids[0][:]})
@@ -168,7 +168,7 @@ func TestBatchAgreesWithSingleLookups(t *testing.T) {
 }
 
 func TestDeletedFileLeavesBatchesAtOnce(t *testing.T) {
-	_, ids, leader := startFilledCluster(t, DefaultIndexedFiles)
+	_, ids, leader := startFilledCluster(t, ChooseIndexedFiles(0))
 	before := lookUpLocations(t, leader, ids[0])[0]
 	response, err := wire.DeleteFile.Call(t.Context(), leader, &wire.DeleteFileRequest{
 		FileId: ids[0][:], Expected: &wire.FileVersion{VolumeId: before.VolumeID, Generation: before.Generation},
@@ -182,7 +182,7 @@ func TestDeletedFileLeavesBatchesAtOnce(t *testing.T) {
 }
 
 func TestMisdirectedAndMalformedCallsAreRefused(t *testing.T) {
-	_, ids, leader := startFilledCluster(t, DefaultIndexedFiles)
+	_, ids, leader := startFilledCluster(t, ChooseIndexedFiles(0))
 	expectCode := func(name string, expected link.Code) func(any, error) {
 		return func(_ any, err error) {
 			if link.GetCode(err) != expected {
@@ -200,7 +200,7 @@ func TestMisdirectedAndMalformedCallsAreRefused(t *testing.T) {
 
 func TestBootstrapMakesCoordinatorsHealthyOnce(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, DefaultIndexedFiles)
+	c := newTestCluster(t, ChooseIndexedFiles(0))
 	c.start()
 	c.waitForHealth(http.StatusServiceUnavailable)
 	addresses, credential := c.configs[0].Cluster.CoordinatorAddresses, &wire.Credential{AccessKey: "TESTACCESSKEY0000000", Name: "test"}

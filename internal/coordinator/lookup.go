@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
@@ -17,18 +18,17 @@ import (
 )
 
 const (
-	// DefaultIndexedFiles is the highest result of ChooseIndexedFiles. It covers a coordinator's share of 200 million files,
-	// with two of six coordinators down.
-	DefaultIndexedFiles = 50_000_000
-	indexedFileBytes    = 100
-	indexSweepInterval  = time.Second
+	// The file indexes take at most one part in indexDivisor of the memory. An entry takes indexedFileBytes in a map that has just grown.
+	indexDivisor       = 3
+	indexedFileBytes   = 66
+	indexSweepInterval = time.Second
 	// typicalHolderCount sizes buffers.
 	typicalHolderCount = 12
 )
 
-// ChooseIndexedFiles returns the default of Config.IndexedFiles, which takes at most a quarter of the memory.
-func ChooseIndexedFiles() int64 {
-	return min(consensus.GetMemoryBytes()/4/indexedFileBytes, DefaultIndexedFiles)
+// ChooseIndexedFiles returns the default of Config.IndexedFiles.
+func ChooseIndexedFiles(budget memorybudget.Budget) int64 {
+	return budget.GetShare(indexDivisor) / indexedFileBytes
 }
 
 // lookUpFile answers from the local replica when it is confirmed and has the file, and otherwise from the catalog's current state.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -69,7 +70,7 @@ func (c *coordinator) serveMetrics(ctx context.Context, methods *link.Mux) error
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(c.collectGroupMetrics), collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(newCallCollector(methods))
+	registry.MustRegister(newCallCollector(methods), c.config.Memory.NewCollector(memorybudget.ComputeRequiredBytes))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {

@@ -83,6 +83,8 @@ type Config struct {
 	CacheBytes, DiskCacheBytes int64
 	// LocationIndexBytes is locate.Config.IndexBytes.
 	LocationIndexBytes int64
+	// RepairBufferBytes is the share of the memory budget for the bytes of repairs in transit.
+	RepairBufferBytes int64
 	// GetCacheOwner, if not nil, partitions the gateways' caches. It returns the gateway that owns the block with a
 	// key, or nil for this one.
 	GetCacheOwner func(key uint64) link.Caller

@@ -78,6 +78,9 @@ func (c *Cluster) defineNodes() error {
 
 func (c *Cluster) addNode(name, role string, flags ...string) *node {
 	dataDirectory := filepath.Join(c.options.Directory, nodesDirectoryName, name)
+	if role != RolePeer && c.options.ServerMemoryBytes != 0 {
+		flags = append(flags, fmt.Sprintf("--memory-bytes=%d", c.options.ServerMemoryBytes))
+	}
 	added := &node{Node: Node{
 		Name:          name,
 		Role:          role,

@@ -49,6 +49,8 @@ type Options struct {
 	GatewayCacheBytes int64
 	// GatewayDiskCacheBytes is the same for the disk cache. Zero follows NoGatewayCache in GatewayCacheBytes.
 	GatewayDiskCacheBytes int64
+	// ServerMemoryBytes, if not zero, is the --memory-bytes of each gateway and coordinator. It is not stored.
+	ServerMemoryBytes int64
 	// PublicRead allows file reads without a token. It is not stored.
 	PublicRead bool
 	// PeerDelay is added to each round trip between a gateway and a peer. It is not stored. Gateways apply it, because

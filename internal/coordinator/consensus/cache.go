@@ -1,20 +1,18 @@
 package consensus
 
 import (
-	"math"
 	"sync"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 )
 
 const (
-	// The default cache is the memory over memoryDivisor. It is on the garbage-collected heap, so it can take twice that.
+	// The default cache is the memory budget over memoryDivisor.
 	memoryDivisor = 8
 	// MinCacheBytes is the least Config.CacheBytes.
 	MinCacheBytes = 16 << 20
-	// unknownMemoryBytes stands for the memory of a system that does not report it.
-	unknownMemoryBytes = 4 << 30
 	// A memory table is the cache over memTableDivisor, within limits, so that those of 80 replicas stay below the cache.
 	memTableDivisor  = 256
 	minMemTableBytes = 2 << 20
@@ -23,21 +21,10 @@ const (
 	memTablesPerReplica = 2
 )
 
-// GetMemoryBytes returns the memory of the machine, or the limit of the process's cgroup if that is lower.
-func GetMemoryBytes() int64 {
-	memoryBytes, err := memlimit.FromSystem()
-	if err != nil {
-		memoryBytes = unknownMemoryBytes
-	}
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		memoryBytes = min(memoryBytes, limit)
-	}
-	// The last bound is for an address space of 32 bits.
-	return int64(min(memoryBytes, math.MaxInt))
+// ChooseCacheBytes returns the default of Config.CacheBytes.
+func ChooseCacheBytes(budget memorybudget.Budget) int64 {
+	return max(budget.GetShare(memoryDivisor), MinCacheBytes)
 }
-
-// chooseCacheBytes returns the default of Config.CacheBytes.
-func chooseCacheBytes() int64 { return max(GetMemoryBytes()/memoryDivisor, MinCacheBytes) }
 
 // blockCache is the cache that a host's replicas share.
 type blockCache struct {

@@ -119,7 +119,7 @@ func Open(config Config, mux *link.Mux) (*Host, error) {
 		return nil, errors.New("consensus: Pool and NewStateMachine are required")
 	}
 	if config.CacheBytes == 0 {
-		config.CacheBytes = chooseCacheBytes()
+		config.CacheBytes = ChooseCacheBytes(0)
 	}
 	if config.CacheBytes < MinCacheBytes {
 		return nil, fmt.Errorf("cache-bytes is %d; expected at least %d", config.CacheBytes, MinCacheBytes)

@@ -27,6 +27,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fdtable"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/hugepages"
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/cluster/clusterclient"
 	"github.com/selwyn-commons/holdfast/internal/cluster/datadirectory"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
@@ -48,12 +49,12 @@ import (
 )
 
 const (
-	// DefaultCacheBytes is the default of --cache-bytes.
-	DefaultCacheBytes = 256 << 20
+	// CacheDivisor and LocationIndexDivisor divide the memory budget into the defaults of Config.CacheBytes and
+	// Config.LocationIndexBytes. With the buffers of repair, they leave a quarter of Go's memory limit to connections and requests.
+	CacheDivisor, LocationIndexDivisor = 16, 3
+	repairBufferDivisor                = 8
 	// DefaultDiskCacheBytes is the default of --disk-cache-bytes.
 	DefaultDiskCacheBytes = 16 << 30
-	// DefaultLocationIndexBytes is the default of --location-index-bytes. It holds four shards of 12 million files.
-	DefaultLocationIndexBytes = 1 << 30
 	// DefaultMaxFileBytes is the largest upload when Config.MaxFileBytes is zero.
 	DefaultMaxFileBytes = gateway.DefaultMaxFileBytes
 
@@ -88,6 +89,7 @@ type Config struct {
 	CacheBytes, DiskCacheBytes int64
 	// LocationIndexBytes is gateway.Config.LocationIndexBytes.
 	LocationIndexBytes int64
+	Memory             memorybudget.Budget
 	// PartitionCache caches each block on one gateway, so that the caches add up. Without it, no byte passes between
 	// gateways, and peers send more. Turn it off only if each cache holds the popular files; see journal/gateway-topology.md.
 	PartitionCache bool
@@ -219,6 +221,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(logStore, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(config.Memory.NewCollector(memorybudget.ComputeRequiredBytes))
 	d.redirects = d.newRedirectRouter(metrics)
 	files, err := d.startGateway(metrics)
 	if err != nil {
@@ -286,7 +289,7 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway
 	}
-	config.Resources = d.resources
+	config.Resources, config.RepairBufferBytes = d.resources, d.config.Memory.GetShare(repairBufferDivisor)
 	return gateway.New(config)
 }
 

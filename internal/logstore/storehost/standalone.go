@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstatus"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -30,6 +31,7 @@ type StandaloneConfig struct {
 	ListenAddress string
 	// MetricsAddress, if not empty, serves /metrics and /healthz.
 	MetricsAddress string
+	Memory         memorybudget.Budget
 }
 
 // Run serves until ctx ends.
@@ -69,7 +71,7 @@ func Run(ctx context.Context, config StandaloneConfig) (err error) {
 		})
 	})
 	if config.MetricsAddress != "" {
-		group.Go(func() error { return h.serveMetrics(groupCtx, config.MetricsAddress) })
+		group.Go(func() error { return h.serveMetrics(groupCtx, config.MetricsAddress, config.Memory) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
@@ -77,8 +79,9 @@ func Run(ctx context.Context, config StandaloneConfig) (err error) {
 	return nil
 }
 
-func (h *Host) serveMetrics(ctx context.Context, address string) error {
+func (h *Host) serveMetrics(ctx context.Context, address string, budget memorybudget.Budget) error {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(budget.NewCollector(memorybudget.ComputeRequiredBytes))
 	registry.MustRegister(h, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
