@@ -1,6 +1,6 @@
 GO ?= go
 TEST_FLAGS ?=
-OLD_RELEASE ?= f7709667 b2fc85d
+OLD_RELEASE ?= 67e65ec4 f7709667 b2fc85d
 RACE_SEEDS ?= 15
 VERSION ?= $(shell sh deploy/version.sh)
 # The minisign public keys, separated by commas, whose releases a peer installs. Without one, it never updates itself.

@@ -24,6 +24,11 @@ func (t *shardTransaction) hasCatalogVersion5() bool {
 	return t.meta.CatalogVersion >= wire.CatalogVersion5
 }
 
+// hasCatalogVersion6 gates the commands and fields that a program of version 5 would reject or ignore.
+func (t *shardTransaction) hasCatalogVersion6() bool {
+	return t.meta.CatalogVersion >= wire.CatalogVersion6
+}
+
 func (t *shardTransaction) raiseCatalogVersion(version uint32) {
 	if version > wire.CurrentCatalogVersion {
 		t.fail(newCatalogVersionError(version))
@@ -35,7 +40,7 @@ func (t *shardTransaction) raiseCatalogVersion(version uint32) {
 	}
 	if version >= wire.CatalogVersion5 && !t.hasCatalogVersion5() {
 		t.convertFirstReleaseRestore()
-		t.meta.CatalogVersion = version
+		t.meta.CatalogVersion = wire.CatalogVersion5
 		t.resumeInheritedTakedowns()
 	}
 	t.meta.CatalogVersion = max(t.meta.CatalogVersion, version)

@@ -21,10 +21,12 @@ const (
 	CatalogVersion4 uint32 = 4
 	// CatalogVersion5 has the commands and fields that a program of version 4 would reject or ignore.
 	CatalogVersion5 uint32 = 5
+	// CatalogVersion6 has the commands and fields that a program of version 5 would reject or ignore.
+	CatalogVersion6 uint32 = 6
 	// MinCatalogVersion is the lowest version at which this program serves. It only replays the commands of lower ones.
 	MinCatalogVersion = CatalogVersion4
 	// CurrentCatalogVersion is the highest version that this program implements.
-	CurrentCatalogVersion = CatalogVersion5
+	CurrentCatalogVersion = CatalogVersion6
 )
 
 // HasCatalogVersion reports whether every coordinator implements version. The directory may be nil.
