@@ -9,7 +9,7 @@ import (
 func (p *Population) assignComputer(index PeerIndex, computerID uint64) {
 	labels, peersByComputer := &p.peers[index].labels, p.labels.peersByComputer
 	if previousID := labels.computerID; previousID != computerID {
-		labels.computerID = computerID
+		labels.computerID, p.statuses[index].hasComputerID = computerID, computerID != 0
 		peersByComputer[previousID] = slices.DeleteFunc(peersByComputer[previousID], func(other PeerIndex) bool { return other == index })
 		if remaining := peersByComputer[previousID]; len(remaining) > 0 {
 			p.updateComputerFactors(remaining[0])

@@ -21,6 +21,8 @@ type holderSet struct {
 	excluded []PeerIndex
 	// spread holds the factors of the holders that count toward the required spread.
 	spread []Factors
+	// computerIDs holds those of the same holders, except 0.
+	computerIDs []uint64
 
 	// weekendCosts are the slots' costs during the weekend, times the weekend's weight.
 	slotCosts, weekendCosts slotValues
@@ -39,7 +41,7 @@ type outageTerms struct {
 // reset empties the set. A factor in which all candidates agree offers no choice, so its outages are not modeled.
 func (s *holderSet) reset(population *Population) {
 	zoneCount, networkCount := population.GetRequiredSpread()
-	s.excluded, s.spread, s.outageMultiplier = s.excluded[:0], s.spread[:0], 1
+	s.excluded, s.spread, s.computerIDs, s.outageMultiplier = s.excluded[:0], s.spread[:0], s.computerIDs[:0], 1
 	s.zones.reset(zoneOutageProbability * float32(zoneCount-1))
 	s.networks.reset(networkOutageProbability * float32(networkCount-1))
 	for slot := range s.slotCosts {
@@ -51,16 +53,21 @@ func (s *holderSet) reset(population *Population) {
 // loadHolders replaces the set by the holders of an existing volume.
 func (s *holderSet) loadHolders(population *Population, holders []PeerIndex) {
 	s.reset(population)
-	for _, holder := range holders {
-		s.addHolder(holder, &population.profiles[holder], population.estimateSurvival(holder), population.Classify(holder).IsReachable())
+	for _, holder := range population.mergeSiblings(holders) {
+		s.addHolder(population, holder, population.estimateSurvival(holder), population.Classify(holder).IsReachable())
 	}
+	s.excluded = append(s.excluded[:0], holders...)
 }
 
 // addHolder adds a holder whose copy still exists with probability survival.
-func (s *holderSet) addHolder(index PeerIndex, profile *placementProfile, survival float32, countsTowardSpread bool) {
+func (s *holderSet) addHolder(population *Population, index PeerIndex, survival float32, countsTowardSpread bool) {
+	profile := &population.profiles[index]
 	s.excluded = append(s.excluded, index)
 	if countsTowardSpread {
 		s.spread = append(s.spread, profile.factors)
+		if computerID := population.GetComputerID(index); computerID != 0 {
+			s.computerIDs = append(s.computerIDs, computerID)
+		}
 	}
 	loss, weekendSurvival := 1-survival, survival*profile.getWeekendPresence()
 	for slot := range s.slotCosts {

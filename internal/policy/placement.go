@@ -35,6 +35,10 @@ type search struct {
 	reserveShare float64
 	// allowsPartialFit admits a peer with any free space.
 	allowsPartialFit bool
+	// allowsSibling admits a peer on the computer of a reachable holder.
+	allowsSibling bool
+	// candidates, unless nil, replaces the population's.
+	candidates []PeerIndex
 	// costScale converts a set's cost into the unit of prices. When it is 0, only prices matter.
 	costScale float64
 	// unservedShare is that of the holder set.
@@ -48,7 +52,7 @@ type search struct {
 
 // SelectHolders returns the holders of a new volume: Target accepting online peers with room for an upload of volumeBytes, or
 // all of them if there are fewer, and none of excluded. They span three churn groups; otherwise the error names what is
-// missing. They span the population's required spread as far as peers under their load limits can supply it.
+// missing. They are on different computers if possible. They span the population's required spread as far as peers under their load limits can supply it.
 func (p *Planner) SelectHolders(volumeBytes int64, excluded ...PeerIndex) ([]PeerIndex, error) {
 	population := p.population
 	if groupCount := population.CountAcceptingGroups(); groupCount < RequiredGroupCount {
@@ -121,11 +125,11 @@ func (p *Planner) selectInitialHolders(s *search, prices *holderPricing) []PeerI
 			unavailable.zone, unavailable.network = unavailable.zone || s.required.zone, unavailable.network || s.required.network
 			continue
 		}
-		if !isFound {
+		if !isFound && !p.findSibling(s, count) {
 			break
 		}
 		holders = append(holders, s.best)
-		p.set.addHolder(s.best, &population.profiles[s.best], 1, true)
+		p.set.addHolder(population, s.best, 1, true)
 	}
 	return holders
 }
@@ -141,7 +145,7 @@ func (p *Planner) loadNewHolders(holders []PeerIndex, skippedIndex int) {
 	p.set.reset(p.population)
 	for position, holder := range holders {
 		if position != skippedIndex {
-			p.set.addHolder(holder, &p.population.profiles[holder], 1, true)
+			p.set.addHolder(p.population, holder, 1, true)
 		}
 	}
 }
@@ -153,7 +157,7 @@ func (p *Planner) SelectAdditionalHolder(holders []PeerIndex, volumeBytes int64,
 	p.syncPopulation()
 	s := p.prepareAddition(holders, volumeBytes)
 	s.isEligible = isEligible
-	isFound := p.findDiverseCandidate(&s, p.set.findMissingDiversity(p.population))
+	isFound := p.findDiverseCandidate(&s, p.set.findMissingDiversity(p.population)) || p.findSibling(&s, sampleCount)
 	return s.best, isFound
 }
 
@@ -194,8 +198,22 @@ func (p *Planner) findCandidate(s *search, count int) bool {
 	return s.best != noPeer
 }
 
+// findSibling follows a findCandidate that found no peer on a further computer. A copy on a sibling still survives the loss of a drive.
+func (p *Planner) findSibling(s *search, count int) bool {
+	s.allowsSibling = true
+	defer func() { s.allowsSibling = false }()
+	return len(p.set.computerIDs) > 0 && p.findCandidate(s, count)
+}
+
+func (p *Planner) listCandidates(s *search) []PeerIndex {
+	if s.candidates != nil {
+		return s.candidates
+	}
+	return p.population.candidates
+}
+
 func (p *Planner) sampleCandidates(s *search, count int) {
-	candidates := p.population.candidates
+	candidates := p.listCandidates(s)
 	if len(candidates) <= count {
 		p.scanCandidates(s)
 		return
@@ -224,7 +242,7 @@ func (p *Planner) sampleCandidates(s *search, count int) {
 
 // scanCandidates scores every candidate. It starts at a random one, because the first of equal scores wins.
 func (p *Planner) scanCandidates(s *search) {
-	candidates := p.population.candidates
+	candidates := p.listCandidates(s)
 	start := p.random.IntN(len(candidates) + 1)
 	for _, part := range [...][]PeerIndex{candidates[start:], candidates[:start]} {
 		for _, index := range part {
@@ -236,6 +254,7 @@ func (p *Planner) scanCandidates(s *search) {
 // scoreCandidate makes the peer s.best if it is eligible and has the lowest score so far. It returns whether the peer
 // counts toward the sample. The checks run in order of cost, and each stops if the peer can no longer win.
 func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
+	p.scoreCount++
 	profile, load := &p.population.profiles[index], p.loads[index]
 	if !p.set.addsDiversity(profile.factors, s.required) || !s.hasCapacity(profile, load) {
 		return false
@@ -272,5 +291,5 @@ func (p *Planner) scoreCandidate(s *search, index PeerIndex) bool {
 // isEligible has the checks that read more than a peer's profile.
 func (p *Planner) isEligible(s *search, index PeerIndex) bool {
 	return !slices.Contains(p.set.excluded, index) && s.getRoomRule().hasSpace(p.population.peers[index].space, s.volumeBytes) &&
-		(s.isEligible == nil || s.isEligible(index))
+		(s.allowsSibling || !p.set.hasSibling(p.population, index)) && (s.isEligible == nil || s.isEligible(index))
 }

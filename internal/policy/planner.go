@@ -72,8 +72,12 @@ type Planner struct {
 	planCount uint64
 	// blockedNeeds has the searches of the current plan that found only busy peers.
 	blockedNeeds []spreadNeed
-	// unfitBytes has the smallest size for which no candidate has room, for the rules under which a search of the current plan has failed.
-	unfitBytes map[roomRule]int64
+	// roomRankings has the rules under which the current plan has found few candidates with room.
+	roomRankings map[roomRule]*roomRanking
+	// scoreCount counts the candidates that the current plan has scored. It ends at maxScoreCount.
+	scoreCount, maxScoreCount int
+	// transferLimit is that of SetTransferLimit.
+	transferLimit int
 	// intervalSlots holds the slot of each forecast interval.
 	intervalSlots [intervalCount]uint8
 
@@ -92,6 +96,9 @@ func NewPlanner(population *Population, seed uint64, shardCount int) *Planner {
 		random:     rand.New(rand.NewPCG(seed, 0x706c_616e)),
 		shardCount: max(shardCount, 1),
 		isBaseline: population.settings.isBaseline(),
+
+		roomRankings:  map[roomRule]*roomRanking{},
+		maxScoreCount: maxPlanScores,
 	}
 }
 

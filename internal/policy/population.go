@@ -66,6 +66,8 @@ type peerStatus struct {
 	presence     Presence
 	// isMember marks an accepting peer that has been online and had not expired at its last update.
 	isMember bool
+	// hasComputerID saves reading the peer's labels.
+	hasComputerID bool
 	// tenureClass is that at the end of the last session.
 	tenureClass uint8
 }

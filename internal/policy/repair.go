@@ -28,6 +28,10 @@ const (
 	blockedWait      = 10 * time.Minute
 	// A volume that is not at risk is assessed again after durabilityWait, because survival changes only over days.
 	durabilityWait = 3 * time.Hour
+	// A plan ends once it has scored maxPlanScores candidates, which takes about 0.1 s. The volumes for which it found no
+	// destination then wait for truncatedPlanWait, so that the next plans reach the others.
+	maxPlanScores     = 250_000
+	truncatedPlanWait = 10 * time.Second
 )
 
 // Volume describes a volume that is below floor.
@@ -46,6 +50,8 @@ type Volume struct {
 	UnwritableHolders []PeerIndex
 	// UndeliveredHolders are the PartialHolders and OtherHolders that are undelivered initial copies of those files, which need no repair.
 	UndeliveredHolders []PeerIndex
+	// MaxExtraDestinations bounds Transfer.ExtraDestinations.
+	MaxExtraDestinations int
 	// WaitUntil is set by PlanRepairs. Until then, the caller may omit the volume unless it or a holder changes.
 	WaitUntil time.Duration
 	// IsDue is set by PlanRepairs if the volume needs a copy now, whether or not a transfer can start.
@@ -66,7 +72,7 @@ type pendingRepair struct {
 // PlanRepairs returns the transfers to start now, most urgent volume first and at most one per volume. The volumes must
 // have no running transfer. Each transfer holds part of the budgets until it is passed to FinishTransfer.
 //
-// A volume is repaired only while it has at least one and fewer than Floor reachable copies. It is then repaired if too
+// A volume is repaired only while it has at least one and fewer than Floor reachable copies, where siblings count as one. It is then repaired if too
 // few of its copies probably still exist. Below the urgent floor it is also repaired if waiting for a holder's return
 // costs more than a repair, has no forecast to justify it or has reached computeWaitLimit. A new holder never raises the
 // number of holders that have not expired above Target+Spare.
@@ -94,9 +100,17 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 		return cmp.Or(cmp.Compare(b.urgency, a.urgency), cmp.Compare(b.risk, a.risk), cmp.Compare(volumes[a.volumeIndex].ID, volumes[b.volumeIndex].ID))
 	})
 	var transfers []Transfer
-	p.planCount, p.blockedNeeds, p.unfitBytes = p.planCount+1, p.blockedNeeds[:0], nil
+	var blocked []*Volume
+	p.planCount, p.blockedNeeds, p.scoreCount = p.planCount+1, p.blockedNeeds[:0], 0
+	clear(p.roomRankings)
 	for _, repair := range p.repairs {
 		if p.IsAtTransferLimit(repair.urgency) {
+			break
+		}
+		if p.scoreCount >= p.maxScoreCount {
+			for _, volume := range blocked {
+				p.postponeVolume(volume, truncatedPlanWait)
+			}
 			break
 		}
 		volume := &volumes[repair.volumeIndex]
@@ -105,23 +119,28 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 			continue
 		}
 		repair.isReserveExpired = repair.urgency == UrgencyAtRisk && p.isReserveExpired(volume)
-		destination := p.selectDestination(volume, repair)
+		destination := p.selectRepairDestination(volume, repair)
 		if destination == noPeer {
 			// No peer is busy, so none is suitable. That lasts in a cluster with fewer than Floor peers.
 			if p.transferCounts[UrgencyRoutine] == 0 && repair.risk < 0 {
 				p.postponeVolume(volume, minWait)
+			} else {
+				blocked = append(blocked, volume)
 			}
 			continue
 		}
 		transfer := Transfer{
 			VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes, Urgency: repair.urgency,
-			IsReserveExpired: repair.isReserveExpired,
+			IsReserveExpired: repair.isReserveExpired, ExtraDestinations: p.selectExtraDestinations(volume, repair, destination),
 		}
 		transfers = append(transfers, transfer)
 		p.adjustBudgets(transfer, 1)
 	}
 	return transfers
 }
+
+// DisablePlanLimit makes each plan complete, however long it takes. It is for a simulator, whose one plan stands for many.
+func (p *Planner) DisablePlanLimit() { p.maxScoreCount = math.MaxInt }
 
 // getMaxRepairDelay returns the longest time for which a volume below the urgent floor waits for a holder's return.
 func (s Settings) getMaxRepairDelay() time.Duration {
@@ -151,13 +170,21 @@ func (p *Population) countSlots(volume *Volume) int {
 
 // assessVolume returns the volume's risk, and whether it should be repaired now. If not, it sets WaitUntil.
 func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool) {
+	merged := p.population.mergeVolumeSiblings(volume)
+	repair, isDue = p.assessHolders(&merged, p.population.countSlots(volume))
+	volume.WaitUntil = merged.WaitUntil
+	return repair, isDue
+}
+
+// assessHolders is assessVolume for a volume with slotCount occupied slots, and counts each of its holders.
+func (p *Planner) assessHolders(volume *Volume, slotCount int) (repair pendingRepair, isDue bool) {
 	population, settings := p.population, &p.population.settings
 	reachableCount, unexpiredCount := population.countStates(volume.Holders)
 	if reachableCount == 0 || reachableCount >= settings.Floor {
 		return repair, false
 	}
 	// The last spare slot is spent only when one copy is reachable, or no departed holder can return.
-	usedSpares, usableSpares := population.countSlots(volume)-settings.Target, settings.Spare
+	usedSpares, usableSpares := slotCount-settings.Target, settings.Spare
 	if reachableCount > 1 && unexpiredCount > reachableCount {
 		usableSpares = max(usableSpares-1, 0)
 	}
@@ -174,7 +201,7 @@ func (p *Planner) assessVolume(volume *Volume) (repair pendingRepair, isDue bool
 		return repair, false
 	}
 	repair.risk = p.estimateRisk(volume, usedSpares)
-	if repair.risk >= 1 || !population.IsAbsenceRoutine(volume) {
+	if repair.risk >= 1 || !population.mayWait(volume) {
 		return repair, true
 	}
 	remainingDelay := population.computeWaitLimit(volume.Holders)

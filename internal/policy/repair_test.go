@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -107,7 +108,7 @@ func TestPlanRepairsReusesSlotsOfExpiredHolders(t *testing.T) {
 		t.Fatalf("got %v before the holder expired", transfers)
 	}
 	population.Advance(2 * time.Second)
-	if transfers := planner.PlanRepairs(volumes); !slices.Equal(transfers, []Transfer{{VolumeID: 9, Destination: 3, Bytes: 5, Urgency: UrgencyAtRisk}}) {
+	if transfers := planner.PlanRepairs(volumes); !reflect.DeepEqual(transfers, []Transfer{{VolumeID: 9, Destination: 3, Bytes: 5, Urgency: UrgencyAtRisk}}) {
 		t.Fatalf("got %v; expected one transfer from peer 0 to peer 3", transfers)
 	}
 }

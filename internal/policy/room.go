@@ -1,6 +1,9 @@
 package policy
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // roomRule is what decides, beside the volume's size, whether a peer has room in a search.
 type roomRule struct {
@@ -17,38 +20,78 @@ func (r roomRule) hasSpace(space peerSpace, volumeBytes int64) bool {
 
 func (s *search) getRoomRule() roomRule { return roomRule{s.reserveShare, s.allowsPartialFit} }
 
-// hasCandidateWithRoom reports whether any candidate has room for volumeBytes. No room changes during a plan, so only the plan's first
-// failure under a rule scans all candidates.
-func (p *Planner) hasCandidateWithRoom(rule roomRule, volumeBytes int64) bool {
-	if unfitBytes, isKnown := p.unfitBytes[rule]; isKnown {
-		return volumeBytes < unfitBytes
+// roomRanking has the candidates with any room under one rule, by descending room.
+type roomRanking struct {
+	candidates []PeerIndex
+	roomBytes  []int64
+}
+
+// computeRoom returns the size of the largest volume that a repair may put on a peer.
+func (p *Planner) computeRoom(index PeerIndex, rule roomRule) int64 {
+	roomBytes, space := p.population.profiles[index].capacityBytes-p.loads[index], p.population.peers[index].space
+	if !rule.hasSpace(space, 1) {
+		return 0
 	}
-	hasRoom := func(index PeerIndex, bytes int64) bool {
-		return (&pricing{volumeBytes: bytes}).hasCapacity(&p.population.profiles[index], p.loads[index]) && rule.hasSpace(p.population.peers[index].space, bytes)
+	if space.isReported && !rule.allowsPartialFit {
+		roomBytes = min(roomBytes, space.computeRoom(rule.reserveShare))
 	}
-	if slices.ContainsFunc(p.population.candidates, func(index PeerIndex) bool { return hasRoom(index, volumeBytes) }) {
-		return true
+	return roomBytes
+}
+
+// listCandidatesWithRoom returns the candidates that have room for volumeBytes under a rule for repairs. No room changes
+// during a plan, so only its first call for each rule visits all candidates.
+func (p *Planner) listCandidatesWithRoom(rule roomRule, volumeBytes int64) []PeerIndex {
+	ranking := p.roomRankings[rule]
+	if ranking == nil {
+		ranking = p.rankByRoom(rule)
+		p.roomRankings[rule] = ranking
 	}
-	var unfitBytes int64
+	count, _ := slices.BinarySearchFunc(ranking.roomBytes, volumeBytes-1, func(roomBytes, target int64) int { return cmp.Compare(target, roomBytes) })
+	return ranking.candidates[:count:count]
+}
+
+func (p *Planner) rankByRoom(rule roomRule) *roomRanking {
+	type entry struct {
+		roomBytes int64
+		index     PeerIndex
+	}
+	var entries []entry
 	for _, index := range p.population.candidates {
-		// This binary search ends at once for a candidate with no more room than an earlier one.
-		for upperBytes := volumeBytes; unfitBytes < upperBytes && hasRoom(index, unfitBytes); {
-			if middleBytes := unfitBytes + (upperBytes-unfitBytes)/2; hasRoom(index, middleBytes) {
-				unfitBytes = middleBytes + 1
-			} else {
-				upperBytes = middleBytes
-			}
+		if roomBytes := p.computeRoom(index, rule); roomBytes > 0 {
+			entries = append(entries, entry{roomBytes, index})
 		}
 	}
-	if p.unfitBytes == nil {
-		p.unfitBytes = map[roomRule]int64{}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.roomBytes, a.roomBytes) })
+	ranking := &roomRanking{make([]PeerIndex, len(entries)), make([]int64, len(entries))}
+	for position, entry := range entries {
+		ranking.candidates[position], ranking.roomBytes[position] = entry.index, entry.roomBytes
 	}
-	p.unfitBytes[rule] = unfitBytes
-	return false
+	return ranking
+}
+
+// restrictToRoom makes a search of the current plan draw only from the candidates with room, unless that is a large share of
+// them, and reports whether there are any. The share is estimated without a visit of all candidates.
+func (p *Planner) restrictToRoom(s *search) bool {
+	const probeCount = 16
+	rule, candidates := s.getRoomRule(), p.population.candidates
+	if p.roomRankings[rule] == nil && len(candidates) > 0 {
+		roomyCount := 0
+		for probe := range probeCount {
+			if p.computeRoom(candidates[probe*len(candidates)/probeCount], rule) >= max(s.volumeBytes, 1) {
+				roomyCount++
+			}
+		}
+		if roomyCount*2 >= probeCount {
+			s.candidates = nil
+			return true
+		}
+	}
+	s.candidates = p.listCandidatesWithRoom(rule, s.volumeBytes)
+	return len(s.candidates) > 0
 }
 
 // HasCapacityAfterPlan reports whether HasCapacity holds for any online peer that accepts copies. The population and the loads must
 // not have changed since PlanRepairs.
 func (p *Planner) HasCapacityAfterPlan(volumeBytes int64) bool {
-	return p.hasCandidateWithRoom(roomRule{}, volumeBytes)
+	return p.restrictToRoom(&search{pricing: pricing{volumeBytes: volumeBytes}})
 }

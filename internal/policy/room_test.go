@@ -1,7 +1,9 @@
 package policy
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -42,5 +44,62 @@ func BenchmarkPlanWithoutRoom(b *testing.B) {
 	population, volumes := newFullPopulation(30000, 1000, 1000)
 	for planner := NewPlanner(population, 1, 1); b.Loop(); {
 		planner.PlanRepairs(volumes)
+	}
+}
+
+// newCrowdedPlan returns 17,000 online peers of which roomyCount have room, and 5,000 volumes with holderCount holders.
+func newCrowdedPlan(roomyCount, holderCount int) (*Population, []Volume) {
+	const peerCount = 17000
+	population, volumes := newOnlinePopulation(highFloorSettings, peerCount), make([]Volume, 5000)
+	for _, index := range listRange(0, peerCount) {
+		if population.SetSpace(index, 999e8, 1e8); int(index) >= peerCount-roomyCount {
+			population.SetSpace(index, 0, 100e9)
+		}
+	}
+	for index := range volumes {
+		volumes[index] = Volume{ID: uint64(index), Bytes: 256 << 20, Holders: listRange(PeerIndex(3*index), PeerIndex(3*index+holderCount))}
+	}
+	return population, volumes
+}
+
+func TestPlanWithFewDestinationsScoresOnlyThose(t *testing.T) {
+	population, volumes := newCrowdedPlan(20, 4)
+	planner := NewPlanner(population, 1, 16)
+	planner.DisablePlanLimit()
+	if transfers := planner.PlanRepairs(volumes); len(transfers) != 20*maxPeerTransfers || planner.scoreCount > 3*20*len(volumes) {
+		t.Errorf("the plan has %d transfers and scored %d candidates; expected %d, and at most 60 scores for each volume",
+			len(transfers), planner.scoreCount, 20*maxPeerTransfers)
+	}
+}
+
+func TestTruncatedPlansReachVolumeBehindBlockedOnes(t *testing.T) {
+	population, volumes := newCrowdedPlan(100, 2)
+	planner := NewPlanner(population, 1, 1)
+	planner.maxScoreCount = 20_000
+	// Only the volumes at risk find their destinations busy.
+	for _, index := range listRange(16900, 17000) {
+		planner.budgets = extendSlice(planner.budgets, 17000)
+		planner.budgets[index].incomingCounts[UrgencyAtRisk] = maxPeerTransfers
+	}
+	volumes = append(volumes[:500], Volume{ID: 500, Bytes: 1, Holders: listRange(5000, 5004)})
+	for planCount := 1; len(planner.PlanRepairs(volumes)) == 0; planCount++ {
+		if planner.scoreCount > planner.maxScoreCount+1000 || planCount == 20 {
+			t.Fatalf("plan %d scored %d candidates, and %d volumes remain; expected at most %d, and a transfer",
+				planCount, planner.scoreCount, len(volumes), planner.maxScoreCount)
+		}
+		volumes = slices.DeleteFunc(volumes, func(volume Volume) bool { return volume.WaitUntil > population.now })
+	}
+}
+
+func BenchmarkPlanWithFewDestinations(b *testing.B) {
+	for _, roomyCount := range []int{0, 20, 200, 1000, 9000, 17000} {
+		for _, holderCount := range []int{1, 2, 4} {
+			b.Run(fmt.Sprintf("roomy=%d/holders=%d", roomyCount, holderCount), func(b *testing.B) {
+				population, volumes := newCrowdedPlan(roomyCount, holderCount)
+				for b.Loop() {
+					NewPlanner(population, 1, 1).PlanRepairs(volumes)
+				}
+			})
+		}
 	}
 }

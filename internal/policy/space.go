@@ -59,7 +59,11 @@ func (s peerSpace) hasRoom(bytes int64, reserveShare float64) bool {
 	if reserveShare == uploadReserveShare {
 		bytes = max(bytes-s.reserveBytes/uploadOverlapDivisor, 1)
 	}
-	return !s.isReported || bytes <= s.freeBytes-int64(reserveShare*float64(s.reserveBytes))
+	return !s.isReported || bytes <= s.computeRoom(reserveShare)
+}
+
+func (s peerSpace) computeRoom(reserveShare float64) int64 {
+	return s.freeBytes - int64(reserveShare*float64(s.reserveBytes))
 }
 
 // SetSpace records the bytes that a peer stores for all shards, and those that it can still take.

@@ -7,18 +7,19 @@ import (
 
 // setQuality orders holder sets.
 type setQuality struct {
-	groupCount, reachableGroupCount int
-	cost                            float64
+	groupCount, reachableGroupCount, computerCount, reachableComputerCount int
+	cost                                                                   float64
 }
 
 // compare is positive if q is the better set.
 func (q setQuality) compare(other setQuality) int {
-	return cmp.Or(q.groupCount-other.groupCount, q.reachableGroupCount-other.reachableGroupCount, cmp.Compare(other.cost, q.cost))
+	return cmp.Or(q.groupCount-other.groupCount, q.reachableGroupCount-other.reachableGroupCount,
+		q.reachableComputerCount-other.reachableComputerCount, q.computerCount-other.computerCount, cmp.Compare(other.cost, q.cost))
 }
 
 // SelectSurplusHolder returns the candidate without which holders are the best set: the one with the most churn groups
-// up to RequiredGroupCount, then the most reachable ones, then the lowest cost. Of equal candidates it returns the last.
-// candidates must not be empty.
+// up to RequiredGroupCount, then the most reachable ones, then the most computers, then the lowest cost. Of equal candidates
+// it returns the last. candidates must not be empty.
 func (p *Population) SelectSurplusHolder(holders, candidates []PeerIndex) PeerIndex {
 	var set holderSet
 	best, bestQuality := noPeer, setQuality{groupCount: -1}
@@ -29,7 +30,8 @@ func (p *Population) SelectSurplusHolder(holders, candidates []PeerIndex) PeerIn
 		for _, holder := range remaining {
 			factors = append(factors, p.GetFactors(holder))
 		}
-		if quality := (setQuality{countRequiredGroups(factors), countRequiredGroups(set.spread), set.computeCost()}); quality.compare(bestQuality) > 0 {
+		quality := setQuality{countRequiredGroups(factors), countRequiredGroups(set.spread), len(p.mergeSiblings(remaining)), len(set.spread), set.computeCost()}
+		if quality.compare(bestQuality) > 0 {
 			best, bestQuality = candidate, quality
 		}
 	}

@@ -38,8 +38,11 @@ const (
 type Transfer struct {
 	VolumeID            uint64
 	Source, Destination PeerIndex
-	Bytes               int64
-	Urgency             Urgency
+	// ExtraDestinations get the same bytes from the same read, in order of preference. They have no record of the volume, and
+	// the transfer succeeds without them.
+	ExtraDestinations []PeerIndex
+	Bytes             int64
+	Urgency           Urgency
 	// IsReserveExpired lets files at risk use most of the space that the destination keeps for last copies.
 	IsReserveExpired bool
 }
@@ -54,7 +57,11 @@ type transferBudget struct {
 
 // GetUrgency returns UrgencyRoutine for every volume of a baseline, which has no budgets by urgency.
 func (p *Planner) GetUrgency(volume *Volume) Urgency {
-	switch reachableCount, _ := p.population.countStates(volume.Holders); {
+	return p.getUrgencyByCount(p.population.countReachableComputers(volume.Holders))
+}
+
+func (p *Planner) getUrgencyByCount(reachableCount int) Urgency {
+	switch {
 	case p.isBaseline || reachableCount >= p.population.settings.GetUrgentFloor():
 		return UrgencyRoutine
 	case reachableCount > 1:
@@ -66,9 +73,15 @@ func (p *Planner) GetUrgency(volume *Volume) Urgency {
 // IsAtTransferLimit reports whether PlanRepairs would start no transfer with an urgency. Last copies have only their
 // sources' budgets, so that slow sources keep no other source idle.
 func (p *Planner) IsAtTransferLimit(urgency Urgency) bool {
-	return !p.isBaseline && urgency != UrgencyLastCopy &&
-		p.transferCounts[urgency] >= max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
+	limit := max(minShardTransfers, p.population.onlineCount/onlinePeersPerTransfer/p.shardCount)
+	if p.transferLimit > 0 {
+		limit = min(limit, p.transferLimit)
+	}
+	return !p.isBaseline && urgency != UrgencyLastCopy && p.transferCounts[urgency] >= limit
 }
+
+// SetTransferLimit lowers the limit of IsAtTransferLimit to this shard's share of what the gateways can carry. 0 means unknown.
+func (p *Planner) SetTransferLimit(count int) { p.transferLimit = count }
 
 // FinishTransfer releases the budgets of a transfer that this Planner's PlanRepairs returned, whether it completed,
 // failed or never started. Call it once per transfer.
@@ -99,6 +112,9 @@ func (p *Planner) adjustBudgets(transfer Transfer, delta int32) {
 		source.outgoingBytes[urgency] = max(source.outgoingBytes[urgency]+int64(delta)*transfer.Bytes, 0)
 		source.outgoingCounts[urgency] = max(source.outgoingCounts[urgency]+delta, 0)
 		destination.incomingCounts[urgency] = max(destination.incomingCounts[urgency]+delta, 0)
+		for _, extra := range transfer.ExtraDestinations {
+			p.budgets[extra].incomingCounts[urgency] = max(p.budgets[extra].incomingCounts[urgency]+delta, 0)
+		}
 		p.transferCounts[urgency] = max(p.transferCounts[urgency]+int(delta), 0)
 	}
 }
@@ -132,34 +148,61 @@ func (p *Planner) selectSource(volume *Volume, urgency Urgency) PeerIndex {
 	return noPeer
 }
 
-// selectDestination returns a peer that adds as much of the missing diversity as possible, or noPeer. Among equal ones it
-// prefers a partial holder to a new holder. It returns noPeer while the preferred peers are only busy, because a slot that
-// goes to another is spent for good. A last copy never waits, and takes a busy peer instead.
-func (p *Planner) selectDestination(volume *Volume, repair pendingRepair) PeerIndex {
+// prepareRepairSearch sets p.set to the volume's holders, and returns the search for a destination.
+func (p *Planner) prepareRepairSearch(volume *Volume, repair pendingRepair) search {
 	population := p.population
 	s := p.prepareAddition(volume.Holders, volume.Bytes)
-	returnRates := p.forecastReturnRates(volume.Holders)
+	returnRates := p.forecastReturnRates(population.mergeSiblings(volume.Holders))
 	gap := forecastWait(&returnRates)
 	s.gap = &gap
 	s.costScale *= math.Pow(slotCostGrowth, float64(min(max(population.countSlots(volume)+1-population.settings.Target, 0), maxPricedSpares+1)))
 	if s.reserveShare = repair.urgency.getReserveShare(repair.isReserveExpired); repair.urgency != UrgencyRoutine {
 		s.liftRelativeLimits()
 	}
-	missing := p.set.findMissingDiversity(population)
+	return s
+}
+
+// selectRepairDestination returns a peer on a further computer, or noPeer. If none exists, it returns a holder's sibling, but only
+// if the volume's copies would need a repair even on separate computers.
+func (p *Planner) selectRepairDestination(volume *Volume, repair pendingRepair) PeerIndex {
+	s := p.prepareRepairSearch(volume, repair)
+	best, isDecided := p.selectDestination(volume, &s, repair)
+	if isDecided || len(p.set.computerIDs) == 0 {
+		return best
+	}
+	unmerged := *volume
+	siblingRepair, isDue := p.assessHolders(&unmerged, p.population.countSlots(volume))
+	if !isDue {
+		return noPeer
+	}
+	reachableCount, _ := p.population.countStates(volume.Holders)
+	siblingRepair.urgency, siblingRepair.isReserveExpired = p.getUrgencyByCount(reachableCount), repair.isReserveExpired
+	s = p.prepareRepairSearch(volume, siblingRepair)
+	s.allowsSibling = true
+	best, _ = p.selectDestination(volume, &s, siblingRepair)
+	return best
+}
+
+// selectDestination returns a peer that adds as much of the missing diversity as possible, or noPeer. Among equal ones it
+// prefers a partial holder to a new holder. It returns noPeer while the preferred peers are only busy, because a slot that
+// goes to another is spent for good. A last copy never waits, and takes a busy peer instead. isDecided is false if it found no
+// peer to take or to wait for.
+func (p *Planner) selectDestination(volume *Volume, s *search, repair pendingRepair) (best PeerIndex, isDecided bool) {
+	missing := p.set.findMissingDiversity(p.population)
 	if repair.urgency != UrgencyRoutine || p.isBaseline {
 		missing = diversity{group: missing.group} // Such a volume needs the peer that is most likely to stay.
 	}
+	s.allowsPartialFit = false
 	for _, s.required = range missing.listFallbacks() {
-		if best, isDecided := p.selectDiverseDestination(volume, &s, repair); isDecided {
-			return best
+		if best, isDecided = p.selectDiverseDestination(volume, s, repair); isDecided {
+			return best, true
 		}
 	}
 	// The last copies that fit are saved.
 	if s.allowsPartialFit = true; repair.urgency == UrgencyLastCopy {
-		best, _ := p.selectDiverseDestination(volume, &s, repair)
-		return best
+		return p.selectDiverseDestination(volume, s, repair)
 	}
-	return noPeer
+	return noPeer, false
 }
 
 // spreadNeed is a search for a further zone or network than those of a volume's reachable holders.
@@ -218,8 +261,9 @@ func (p *Planner) selectSpreadHolder(volume *Volume, s *search) (best PeerIndex,
 
 // needsOnlyOneCopy reports whether a volume that is not at risk stops being repaired after one more copy.
 func (p *Population) needsOnlyOneCopy(volume *Volume) bool {
-	reachableCount, _ := p.countStates(volume.Holders)
-	return reachableCount+1 >= p.settings.Floor || p.estimateRelativeLoss(volume)*massDepartureShare < maxRelativeLoss
+	merged := p.mergeVolumeSiblings(volume)
+	reachableCount, _ := p.countStates(merged.Holders)
+	return reachableCount+1 >= p.settings.Floor || p.estimateRelativeLoss(&merged)*massDepartureShare < maxRelativeLoss
 }
 
 // replaceVolatileDestination returns a new holder that is not volatile, or else destination. A routine repair waits for a busy one.
@@ -228,7 +272,7 @@ func (p *Planner) replaceVolatileDestination(volume *Volume, s *search, repair p
 		return !p.population.isVolatile(index) && !slices.Contains(volume.PartialHolders, index) && !slices.Contains(volume.OtherHolders, index)
 	}
 	switch {
-	case !repair.hasFreeSlot || !p.findCandidate(s, repairSampleCount):
+	case !repair.hasFreeSlot || !p.restrictToRoom(s) || !p.findCandidate(s, repairSampleCount):
 		return destination
 	case repair.urgency == UrgencyRoutine && p.isBusyDestination(s.best, repair.urgency):
 		return noPeer
@@ -244,7 +288,7 @@ func (p *Planner) isBusyDestination(index PeerIndex, urgency Urgency) bool {
 
 // selectNewHolder is selectPartialHolder for the peers that have none of the volume's files.
 func (p *Planner) selectNewHolder(volume *Volume, s *search, urgency Urgency) (best PeerIndex, exists bool) {
-	if !p.hasCandidateWithRoom(s.getRoomRule(), s.volumeBytes) {
+	if !p.restrictToRoom(s) {
 		return noPeer, false
 	}
 	isNew := func(index PeerIndex) bool {
@@ -270,6 +314,7 @@ func (p *Planner) selectPartialHolder(volume *Volume, holders []PeerIndex, s *se
 		profile := &population.profiles[holder]
 		if population.Classify(holder) != StateOnline || !population.peers[holder].isAccepting ||
 			!population.peers[holder].space.hasRoom(1, s.reserveShare) ||
+			!s.allowsSibling && p.set.hasSibling(population, holder) ||
 			!p.set.addsDiversity(profile.factors, s.required) || slices.Contains(volume.UnwritableHolders, holder) {
 			continue
 		}

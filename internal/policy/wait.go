@@ -45,6 +45,12 @@ func (p *Population) computeWaitLimit(holders []PeerIndex) time.Duration {
 // IsAbsenceRoutine reports whether a volume below the urgent floor may wait for its holders: it is within
 // computeWaitLimit, their copies probably still exist, and some reachable holder has enough history for a forecast.
 func (p *Population) IsAbsenceRoutine(volume *Volume) bool {
+	merged := p.mergeVolumeSiblings(volume)
+	return p.mayWait(&merged)
+}
+
+// mayWait is IsAbsenceRoutine, but counts each of the volume's holders.
+func (p *Population) mayWait(volume *Volume) bool {
 	hasForecast := slices.ContainsFunc(volume.Holders, func(holder PeerIndex) bool {
 		return p.Classify(holder).IsReachable() && p.peers[holder].forecast.observedHours >= newcomerHours
 	})

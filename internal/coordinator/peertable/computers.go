@@ -152,5 +152,9 @@ func (r *PeerTable) applyLabels(changed []policy.PeerIndex) {
 	}
 	for _, index := range changed {
 		r.table.Population.UpdatePeer(index, t.getEffectiveSpec(index, t.isApplied))
+		if peer, computerID := r.table.Peers[index], r.table.Population.GetComputerID(index); peer.ComputerID != computerID {
+			peer.ComputerID = computerID
+			r.shareRow(peer)
+		}
 	}
 }

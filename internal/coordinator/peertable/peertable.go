@@ -32,6 +32,8 @@ type Peer struct {
 	Index policy.PeerIndex
 	Spec  *wire.PeerSpec
 	State policy.State
+	// ComputerID, unless 0, is equal for the peers that count as one computer.
+	ComputerID uint64
 	// CanStore reports that the peer has room for new volumes, and is not outdated.
 	CanStore bool
 	// Accepting reports that the peer can store copies, and is neither distrusted nor slow.
@@ -354,12 +356,15 @@ func addMeasuredUplink(report *wire.PeerPresence, previous *wire.PeerSpec) *wire
 
 // publish stores a row with its current state, and passes it to the subscribers if it changed.
 func (r *PeerTable) publish(peer Peer) {
-	peer.State = r.table.Population.Classify(peer.Index)
-	if peer == r.table.Peers[peer.Index] {
-		return
+	peer.State, peer.ComputerID = r.table.Population.Classify(peer.Index), r.table.Population.GetComputerID(peer.Index)
+	if peer != r.table.Peers[peer.Index] {
+		r.shareRow(peer)
+		r.promoteOnlinePeer(r.computers.getComputerID(peer.Index))
 	}
+}
+
+func (r *PeerTable) shareRow(peer Peer) {
 	row := r.table.storeRow(peer)
-	r.promoteOnlinePeer(r.computers.getComputerID(peer.Index))
 	for _, subscriber := range r.subscribers {
 		subscriber.Put(peer.ID, row)
 	}

@@ -342,7 +342,7 @@ func (c *checkService) isAbsenceRoutine(volume *catalog.Volume, holders []holder
 
 // classifyFiles returns the files that have each problem. Bad copies do not count as copies.
 func (c *checkService) classifyFiles(volume *catalog.Volume, holders []holderCheck) map[string]seqset.Set {
-	reachable, counted := coverage{live: volume.Live}, coverage{live: volume.Live}
+	computers, counted := computerCounter{separate: coverage{live: volume.Live}}, coverage{live: volume.Live}
 	copiesByGroup := groupCopies{}
 	var withGoodCopy, withBadCopy, withUnreadCopy seqset.Set
 	c.PeerTable.Read(func(table *peertable.Table) {
@@ -350,7 +350,7 @@ func (c *checkService) classifyFiles(volume *catalog.Volume, holders []holderChe
 			check := holders[index]
 			peer, copies := table.Find(holder.PeerID), volume.ListCopies(&holder).Subtract(check.bad)
 			withGoodCopy, withBadCopy, withUnreadCopy = withGoodCopy.Union(check.good), withBadCopy.Union(check.bad), withUnreadCopy.Union(check.unread)
-			reachable.add(check.good.Union(check.unread).Union(check.pending))
+			computers.add(peer, check.good.Union(check.unread).Union(check.pending))
 			if !check.class.includes(classCounted) {
 				continue
 			}
@@ -360,6 +360,7 @@ func (c *checkService) classifyFiles(volume *catalog.Volume, holders []holderChe
 			}
 		}
 	})
+	reachable := computers.finish()
 	atRisk := reachable.listBelow(c.Settings.GetUrgentFloor()).Subtract(reachable.listBelow(1))
 	if !atRisk.IsEmpty() && c.isAbsenceRoutine(volume, holders, atRisk) {
 		atRisk = ""

@@ -189,7 +189,7 @@ func (c *cleanupScheduler) startTrim(ctx context.Context, state *volumeState, ex
 // distrusted peer has one, or a peer whose copy is damaged and cannot be rewritten.
 func (c *cleanupScheduler) startDistrustedEviction(ctx context.Context, state *volumeState) {
 	// Unless a file is at risk, its departed holders may yet return it to floor.
-	useful := countCopies(state.volume, c.index.getAssessedClass, classCounted|classTrusted|classTimely)
+	useful := countComputers(state.volume, c.index.getAssessedPeer, classCounted|classTrusted|classTimely)
 	lacking := state.work.atRisk.Union(state.work.belowFloor.Intersect(useful.listBelow(int(c.Settings.Floor))))
 	failingSlots := map[uint64]seqset.Set{}
 	for _, holder := range state.volume.Holders {

@@ -139,9 +139,12 @@ func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSl
 }
 
 // isDuplicateCopy reports whether others has three readable copies, and one of them stays and is in the churn group of slot's.
+// The file keeps three computers, or all that it has.
 func isDuplicateCopy(table *peertable.Table, slot fileSlot, others []fileSlot) bool {
 	readable := filterSlots(others, fileSlot.canJustifyEviction)
-	return slot.isReadable && !slot.peer.Releasing && len(readable) >= wire.AcknowledgementGroups && slices.ContainsFunc(readable, func(other fileSlot) bool {
+	hasComputers := len(readable) >= wire.AcknowledgementGroups &&
+		countSlotComputers(readable) >= min(countSlotComputers(append(slices.Clip(readable), slot)), wire.AcknowledgementGroups)
+	return slot.isReadable && !slot.peer.Releasing && hasComputers && slices.ContainsFunc(readable, func(other fileSlot) bool {
 		return !other.peer.Releasing && !other.isSuspect && table.Population.GetFactors(other.peer.Index).Group == table.Population.GetFactors(slot.peer.Index).Group
 	})
 }

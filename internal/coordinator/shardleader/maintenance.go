@@ -175,16 +175,13 @@ func (m *maintenance) assessVolume(population *policy.Population, state *volumeS
 	}
 	m.totals.add(state, -1)
 	state.assessed = volume
-	state.reachable = countCopies(volume, m.index.getAssessedClass, classServing)
+	state.reachable = countComputers(volume, m.index.getAssessedPeer, classServing)
 	state.counted = countCopies(volume, m.index.getAssessedClass, classCounted)
 	state.excess = m.listExcess(volume)
 	m.totals.add(state, 1)
 
 	// An initial copy that is on its way to an online holder makes repair unnecessary, unless it is slow or waits for a slow one.
-	expected := computeCoverage(volume, func(holder *catalog.Holder) seqset.Set {
-		if !m.index.getAssessedClass(holder).includes(classExpected) {
-			return ""
-		}
+	expected := computeComputerCoverage(volume, m.index.getAssessedPeer, classExpected, func(holder *catalog.Holder) seqset.Set {
 		if state.areUndeliveredCopiesOverdue() {
 			return volume.ListCopies(holder)
 		}
@@ -216,7 +213,7 @@ func (m *maintenance) assessVolume(population *policy.Population, state *volumeS
 		}
 	}
 	if backoff := state.repairBackoff; backoff != nil && backoff.Until > m.index.policyTime && work.atRisk.IsEmpty() &&
-		belowFloor.Intersect(state.counted.listBelow(int(m.Settings.Floor))).IsEmpty() {
+		belowFloor.Intersect(countComputers(volume, m.index.getAssessedPeer, classCounted).listBelow(int(m.Settings.Floor))).IsEmpty() {
 		work.waitUntil = backoff.Until
 	}
 }

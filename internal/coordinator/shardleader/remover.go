@@ -150,7 +150,7 @@ func (r *remover) removeSupersededFiles(ctx context.Context, key holderKey, hold
 	}
 	volume, live := r.getVolume(key.volumeID), found.listLiveFiles(key.volumeID)
 	// Below floor, the bytes stay readable until a repair replaces them in their slot.
-	belowFloor := countCopies(volume, r.getClass, classServing).listBelow(int(r.Settings.Floor))
+	belowFloor := countComputers(volume, r.getCurrentPeer, classServing).listBelow(int(r.Settings.Floor))
 	kept, err := r.peerClient.subtractAbsentFiles(ctx, key, holder.SelectReserved(holder.Missing).Intersect(live).Intersect(belowFloor))
 	if err != nil {
 		return "", err

@@ -12,15 +12,8 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
 
-const (
-	// repairPlanningShare bounds the planner's share of real time to one in this many parts.
-	repairPlanningShare = 10
-	// All shards' planners together take one part in totalPlanningShare of a core, as far as that delays none by over maxPlanningDelay.
-	totalPlanningShare = 4
-	maxPlanningDelay   = time.Second
-	// maxRepairClasses bounds the sets of files with equal holders that one volume presents to the policy at a time.
-	maxRepairClasses = 8
-)
+// maxRepairClasses bounds the sets of files with equal holders that one volume presents to the policy at a time.
+const maxRepairClasses = 8
 
 // repairScheduler starts repairs, reconstructions and the delivery of undelivered copies. Only the maintenance goroutine may use it.
 type repairScheduler struct {
@@ -33,53 +26,9 @@ type repairScheduler struct {
 	transfers *transferScheduler
 
 	// candidates has the volumes that were below floor, and not waiting, at their last visit.
-	candidates    map[*volumeState]struct{}
-	nextRepairRun time.Time
-}
-
-// startRepairs asks the policy which of the volumes below floor to copy now.
-func (r *repairScheduler) startRepairs(ctx context.Context) {
-	start := time.Now()
-	if len(r.candidates) == 0 || start.Before(r.nextRepairRun) {
-		return
-	}
-	var volumes []policy.Volume
-	// generations holds the file that each of volumes describes.
-	var generations []uint64
-	r.placer.plan(func(table *peertable.Table) {
-		for state := range r.candidates {
-			if work := state.work; !r.placer.planner.IsAtTransferLimit(work.urgency) && table.Now >= work.waitUntil && !work.belowFloor.IsEmpty() && work.transfer.isReady() &&
-				!r.index.isWaitingForDestination(state) && r.placer.growingVolumes[state.volume.ID] == 0 {
-				for _, generation := range r.listRepresentativeFiles(state) {
-					volumes, generations = append(volumes, r.describeFile(state, generation)), append(generations, generation)
-				}
-			}
-		}
-		transfers, dueGenerations := r.placer.planner.PlanRepairs(volumes), map[uint64][]uint64{}
-		for index, volume := range volumes {
-			if volume.IsDue {
-				dueGenerations[volume.ID] = append(dueGenerations[volume.ID], generations[index])
-			}
-		}
-		for _, transfer := range transfers {
-			files := r.index.volumes[transfer.VolumeID].listRepairedFiles(dueGenerations[transfer.VolumeID]...)
-			if !r.startRepair(ctx, transfer, files, table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID) {
-				r.placer.planner.FinishTransfer(transfer)
-			}
-		}
-		var blocked []*volumeState
-		for index, volume := range volumes {
-			if state := r.index.volumes[volume.ID]; volume.IsDue && state.work.transfer.isReady() {
-				blocked = append(blocked, state)
-			}
-			if work := r.index.volumes[volume.ID].work; index == 0 || volumes[index-1].ID != volume.ID || volume.WaitUntil < work.waitUntil {
-				work.waitUntil = volume.WaitUntil
-			}
-		}
-		r.startTrustProbes(ctx, blocked)
-	})
-	duration := time.Since(start)
-	r.nextRepairRun = start.Add(max(repairPlanningShare*duration, min(totalPlanningShare*time.Duration(r.Settings.ShardCount)*duration, maxPlanningDelay)))
+	candidates map[*volumeState]struct{}
+	// nextPlanTimes has, by urgency, the time before which no volume is planned.
+	nextPlanTimes [policy.UrgencyLastCopy + 1]time.Time
 }
 
 // listRepairableFiles returns the files below floor that a new holder or an existing one could take.

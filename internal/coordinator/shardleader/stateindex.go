@@ -13,7 +13,7 @@ import (
 // volumeState is what maintenance knows about a volume.
 type volumeState struct {
 	volume *catalog.Volume
-	// assessed is the version that reachable, counted and excess describe.
+	// assessed is the version that reachable, counted and excess describe. reachable counts computers, and counted peers.
 	assessed           *catalog.Volume
 	reachable, counted coverage
 	excess             seqset.Set
@@ -139,7 +139,8 @@ func (x *stateIndex) putPeer(peer *peertable.Peer) {
 			x.queueInventory(state)
 		}
 		x.markVolumesDirty(state)
-	} else if previous.Distrusted != peer.Distrusted || previous.Accepting != peer.Accepting || isTooSlow(previous) != isTooSlow(peer) || !peer.IsOnline() {
+	} else if previous.Distrusted != peer.Distrusted || previous.Accepting != peer.Accepting || isTooSlow(previous) != isTooSlow(peer) ||
+		previous.ComputerID != peer.ComputerID || !peer.IsOnline() {
 		x.markVolumesDirty(state)
 	}
 }

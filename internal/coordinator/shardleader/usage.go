@@ -76,7 +76,7 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 // addFilesAtRisk lists the first of a volume's files that have the fewest reachable copies.
 func (l *Leader) addFilesAtRisk(risk *wire.VolumeAtRisk) error {
 	volume := l.getVolume(risk.VolumeId)
-	generations := countCopies(volume, l.getClass, classReachable).listBelow(int(risk.ReachableCopies) + 1)
+	generations := countComputers(volume, l.getCurrentPeer, classReachable).listBelow(int(risk.ReachableCopies) + 1)
 	entries, _, err := l.readManifest(volume.ID, generations, listedFilesPerVolume, unlimitedBytes)
 	for _, entry := range entries {
 		file := &wire.FileAtRisk{FileId: entry.FileId}

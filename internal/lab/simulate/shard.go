@@ -93,13 +93,15 @@ type shard struct {
 func newShard(s *simulation, index int) *shard {
 	shardCount := s.options.ShardCount
 	startBelow, stopAt := s.options.Settings.GetRepairRange()
-	return &shard{
+	h := &shard{
 		simulation: s, index: index, settings: s.options.Settings, startBelow: int16(startBelow), stopAt: int16(stopAt),
 		planner:       policy.NewPlanner(s.population, s.options.Seed*uint64(shardCount)+uint64(index), shardCount),
 		random:        rand.New(rand.NewPCG(s.options.Seed, uint64(index))),
 		volumesByPeer: make([][]int32, len(s.peers)), overLimitVolumes: map[int32]bool{}, integratedUntil: s.start,
 		waitingByStep: map[int32][]int32{},
 	}
+	h.planner.DisablePlanLimit()
+	return h
 }
 
 func (h *shard) runStep() {
