@@ -24,7 +24,7 @@ type Bucket struct {
 	RetentionSeconds float64 `json:"retention_s"`
 	// CORSOrigins are those of the bucket's CORS rules.
 	CORSOrigins []string `json:"cors_origins,omitempty"`
-	// PrivatePrefixes are the directories to which PublicRead does not apply.
+	// PrivatePrefixes are the directories and objects to which PublicRead does not apply. Each ends with a slash.
 	PrivatePrefixes []string `json:"private_prefixes,omitempty"`
 }
 
@@ -55,15 +55,29 @@ type PrivateSettings struct {
 	Prefixes []string `json:"private_prefixes"`
 }
 
-// SetPrivatePrefixes replaces the directories of a bucket that need a credential even while the bucket is public. It returns
-// once every gateway applies the change, and needs the credential that SetBucketSettings does.
-func (c *Client) SetPrivatePrefixes(ctx context.Context, bucket string, directories []string) (stored PrivateSettings, err error) {
-	for _, directory := range directories {
-		if strings.Contains(directory, "\n") {
-			return stored, fmt.Errorf("the private prefix %q has a line break; expected none", directory)
+// SetPrivatePrefixes replaces the directories and objects of a bucket that need a credential even while the bucket is public,
+// so it publishes every earlier one that prefixes lacks. It returns once every gateway applies the change, and needs the
+// credential that SetBucketSettings does.
+func (c *Client) SetPrivatePrefixes(ctx context.Context, bucket string, prefixes []string) (PrivateSettings, error) {
+	return c.putPrivatePrefixes(ctx, bucket, url.Values{"prefixes": prefixes})
+}
+
+// ChangePrivatePrefixes is SetPrivatePrefixes, but keeps every earlier prefix that removed lacks.
+func (c *Client) ChangePrivatePrefixes(ctx context.Context, bucket string, added, removed []string) (PrivateSettings, error) {
+	return c.putPrivatePrefixes(ctx, bucket, url.Values{"add": added, "remove": removed})
+}
+
+// putPrivatePrefixes sends the values of each parameter of query as the lines of one value.
+func (c *Client) putPrivatePrefixes(ctx context.Context, bucket string, query url.Values) (stored PrivateSettings, err error) {
+	for parameter, prefixes := range query {
+		for _, prefix := range prefixes {
+			if strings.Contains(prefix, "\n") {
+				return stored, fmt.Errorf("the private prefix %q has a line break; expected none", prefix)
+			}
 		}
+		query.Set(parameter, strings.Join(prefixes, "\n"))
 	}
-	err = c.callJSON(ctx, http.MethodPut, makeBucketPath(bucket)+"/private?prefixes="+url.QueryEscape(strings.Join(directories, "\n")), &stored)
+	err = c.callJSON(ctx, http.MethodPut, makeBucketPath(bucket)+"/private?"+query.Encode(), &stored)
 	return stored, err
 }
 

@@ -242,6 +242,8 @@ func (c *Client) copyObject(ctx context.Context, parameter string, source Object
 type Link struct {
 	URL       string    `json:"url"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// SHA256 is that of the only content that URL serves.
+	SHA256 string `json:"sha256"`
 }
 
 // The default and the limit of LinkOptions.Lifetime.
@@ -258,7 +260,7 @@ type LinkOptions struct {
 	Endpoint string
 }
 
-// CreateLink returns a URL from which a browser can read an existing object.
+// CreateLink returns a URL from which a browser can read an existing object, until it is deleted or gets other content.
 func (c *Client) CreateLink(ctx context.Context, name Name, options LinkOptions) (link Link, err error) {
 	query := url.Values{"endpoint": {options.Endpoint}}
 	if options.Lifetime != 0 {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
-	"github.com/selwyn-commons/holdfast/internal/cli/transfer"
 )
 
 func newBucketCommand() *cobra.Command {
@@ -53,7 +52,10 @@ func (r bucketSetResult) formatText() (text string) {
 	case len(r.Prefixes) == 0:
 		text += r.Bucket + " has no private prefix\n"
 	default:
-		text += fmt.Sprintf("the keys of %s under %s need a credential or a link, even while the bucket is public\n", r.Bucket, cliutil.EscapeText(strings.Join(r.Prefixes, ", ")))
+		text += fmt.Sprintf("these keys of %s, and all under them, need a credential or a link, even while the bucket is public:\n", r.Bucket)
+		for _, prefix := range r.Prefixes {
+			text += "  " + cliutil.EscapeText(strings.TrimSuffix(prefix, "/")) + "\n"
+		}
 	}
 	switch {
 	case r.CORSSettings == nil:
@@ -71,45 +73,22 @@ func (r *bucketSetResult) setPublicRead(ctx context.Context, archive *client.Cli
 	return err
 }
 
-// setPrivatePrefixes reports each directory that has no key, because a mistyped one leaves the intended keys public.
-func (r *bucketSetResult) setPrivatePrefixes(ctx context.Context, command *cobra.Command, archive *client.Client, directories []string) error {
-	for _, directory := range directories {
-		prefix, err := transfer.FindSpelling(ctx, archive, makePrefix(client.Name{Bucket: r.Bucket, Key: directory}))
-		if err != nil {
-			return err
-		}
-		switch first, err := findFirstObject(ctx, archive, prefix); {
-		case err != nil:
-			return err
-		case first != nil || directory == "":
-		case strings.HasPrefix(strings.TrimPrefix(directory, "s3://"), r.Bucket+"/"):
-			return cliutil.UsageErrorf("--private-prefix is %s, which starts with the bucket's name and has no key; expected a directory without its bucket", directory)
-		case strings.Contains(directory, ","):
-			return cliutil.UsageErrorf("--private-prefix is %s, which has a comma and no key; repeat the flag for each directory, or first store a key under this one", directory)
-		default:
-			command.PrintErrf("warning: no key starts with %s yet\n", cliutil.EscapeText(prefix.String()))
-		}
-	}
-	stored, err := archive.SetPrivatePrefixes(ctx, r.Bucket, directories)
-	r.PrivateSettings = &stored
-	return err
-}
-
 func newBucketSetCommand() *cobra.Command {
 	isPublic, maxAge := false, client.DefaultMaxAge
-	var origins, privatePrefixes []string
+	var origins []string
+	var prefixes privatePrefixFlags
 	command := newClientCommand(&cobra.Command{
-		Use:   "set BUCKET [--public-read[=false]] [--private-prefix DIRECTORY] [--cors-origin URL]",
+		Use:   "set BUCKET [--public-read[=false]] [--private-prefix PREFIX] [--remove-private-prefix PREFIX] [--cors-origin URL]",
 		Short: "Open or close a bucket to anonymous reads by name, or to the pages of other sites",
 		Long: `Open or close a bucket to anonymous reads by name, or to the pages of other sites. Listing it always needs a credential.
 Every gateway applies the change before the command returns. Browsers and proxies keep what they have cached until it expires.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
 		setsPublicRead, setsOrigins := command.Flags().Changed("public-read"), command.Flags().Changed("cors-origin")
-		setsPrefixes := command.Flags().Changed("private-prefix")
+		setsPrefixes := len(prefixes.added)+len(prefixes.removed) > 0
 		switch {
 		case !setsPublicRead && !setsOrigins && !setsPrefixes:
-			return cliutil.UsageErrorf("pass --public-read, --public-read=false, --private-prefix or --cors-origin")
+			return cliutil.UsageErrorf("pass --public-read, --public-read=false, --private-prefix, --remove-private-prefix or --cors-origin")
 		case !isPublic && command.Flags().Changed("max-age"):
 			return cliutil.UsageErrorf("--max-age needs --public-read")
 		case maxAge < 0 || maxAge > client.MaxAgeLimit:
@@ -130,7 +109,8 @@ Every gateway applies the change before the command returns. Browsers and proxie
 			}
 		}
 		if setsPrefixes {
-			if err := result.setPrivatePrefixes(ctx, command, archive, privatePrefixes); err != nil {
+			stored, err := prefixes.apply(ctx, command, archive, result.Bucket)
+			if result.PrivateSettings = &stored; err != nil {
 				return err
 			}
 		}
@@ -143,8 +123,7 @@ Every gateway applies the change before the command returns. Browsers and proxie
 	}, completeName)
 	command.Flags().BoolVar(&isPublic, "public-read", false, "let anyone read the bucket's objects by name")
 	command.Flags().Var((*cliutil.Duration)(&maxAge), "max-age", "time for which browsers and proxies may cache an object, at most 365d")
-	command.Flags().StringArrayVar(&privatePrefixes, "private-prefix", nil,
-		"directory of the bucket that --public-read does not open, such as backups/; may be repeated; replaces the earlier ones, and '' removes them")
+	prefixes.register(command)
 	command.Flags().StringSliceVar(&origins, "cors-origin", nil,
 		"site whose pages may use links and upload, such as https://www.example.org; may be repeated; replaces the CORS rules, and '' removes them")
 	return command

@@ -67,7 +67,8 @@ func (f *initFlags) runInit(command *cobra.Command) error {
 	pool := link.NewPool(authority.NewClientTLS())
 	defer pool.Close()
 	accessKey := identity.NewAccessKey()
-	err = clusterclient.Bootstrap(ctx, pool, clusterFile.CoordinatorAddresses, settings, &wire.Credential{AccessKey: accessKey, Name: "initial"})
+	credential := &wire.Credential{AccessKey: accessKey, Name: "initial", AllowsPurge: new(settings.GetIsTrial())}
+	err = clusterclient.Bootstrap(ctx, pool, clusterFile.CoordinatorAddresses, settings, credential)
 	switch {
 	case link.GetCode(err) == link.CodeConflict:
 		return cliutil.WithExitCode(cliutil.ExitConflict, err)

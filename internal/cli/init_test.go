@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
+	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -66,6 +67,9 @@ func TestInitResumesAndRunsOnce(t *testing.T) {
 	result := decodeObject(t, runCommand(t, cliutil.ExitSuccess, "init", "--cluster-file", path, "--target", "5", "--json"))
 	if stored := directory.Load(); result["token"] != authority.DeriveToken(stored.Credentials[0].AccessKey) || stored.Settings.Target != 5 {
 		t.Errorf("init printed %v for directory %v", result, stored)
+	}
+	if auth.AllowsPurge(directory.Load().Credentials[0]) {
+		t.Error("the first credential may purge; expected that only in a trial cluster")
 	}
 	runCommand(t, cliutil.ExitConflict, "init", "--cluster-file", path)
 

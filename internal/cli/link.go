@@ -17,7 +17,7 @@ func newLinkCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use:   "link BUCKET/KEY",
 		Short: "Print a presigned URL for a browser",
-		Long:  "Print a presigned URL. Anyone who has it can read the key until it expires or your credential is revoked.",
+		Long:  "Print a presigned URL. Anyone who has it can read the object until the link expires, the object is replaced or deleted,\nor your credential is revoked.",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, command *cobra.Command, archive *client.Client, arguments []string) error {
 		if options.Lifetime < time.Second || options.Lifetime > client.MaxLinkLifetime {

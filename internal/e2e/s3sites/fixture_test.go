@@ -43,6 +43,8 @@ func TestSites(t *testing.T) {
 		"url-encoding": testURLEncoding, "version-selection": testVersionSelection,
 		"public-url": testPublicURL, "tags": testTags, "version-listing": testVersionListing, "version-permissions": testVersionPermissions,
 		"versions": testVersions, "equal-versions": testEqualVersions, "presigned-put": testPresignedPut,
+		"link-content": testLinkServesOnlyItsContent, "prefix-changes": testPrivatePrefixChanges,
+		"current-version": testDeleteOfCurrentVersion, "checksum-types": testChecksumTypes,
 		"private-prefix": testPrivatePrefix, "omeka": testOmekaRequests, "ruby-sdk": testRubySDK, "javascript-sdk": testJavaScriptSDK,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -129,7 +129,7 @@ func testPrivatePrefix(s site) {
 	s.putObject("a,\u00fc/first", "A prefix with a comma needs a key.")
 	s.setBucket("--public-read", "--private-prefix", "backups", "--private-prefix", "a,\u00fc/")
 	s.setBucket("--public-read", "--max-age", "1s")
-	for key, isPublic := range map[string]bool{"backups/archive": false, "a,\u00fc/c": false, "a,u\u0308/c": false, "backups": true, "backups-old/archive": true} {
+	for key, isPublic := range map[string]bool{"backups/archive": false, "a,\u00fc/c": false, "a,u\u0308/c": false, "backups": false, "backups-old/archive": true} {
 		for _, acl := range []types.ObjectCannedACL{"private", "public-read"} {
 			code := getErrorCode(s.s3.PutObject(s.T.Context(), &s3.PutObjectInput{Bucket: s.bucket, Key: &key, ACL: acl, Body: strings.NewReader(key)}))
 			s.expectEqual(fmt.Sprint("the acceptance of ", acl, " for ", key), code == "", isPublic == (acl == "public-read"))

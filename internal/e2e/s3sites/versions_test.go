@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -170,12 +171,13 @@ func testVersionPermissions(s site) {
 	ctx, key, writer := s.T.Context(), new("photo"), s.createClient()
 	first, marker, second := s.putObject(*key, "first"), s.deleteVersion(*key, nil).VersionId, s.putObject(*key, "second")
 	before, identifiers := s.listVersions(s3.ListObjectVersionsInput{})
-	for _, versionID := range []*string{first, marker, second} {
+	identifiers = slices.DeleteFunc(identifiers, func(identifier types.ObjectIdentifier) bool { return *identifier.VersionId == *second })
+	for _, versionID := range []*string{first, marker} {
 		s.expectEqual("a purge without the permission", getErrorCode(writer.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: s.bucket, Key: key, VersionId: versionID})), "AccessDenied")
 	}
 	output := requireResult(writer.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: s.bucket, Delete: &types.Delete{Objects: identifiers}}))(s)
 	after, _ := s.listVersions(s3.ListObjectVersionsInput{})
-	s.expectEqual("the refusals and the listing", fmt.Sprint(len(output.Errors), after), fmt.Sprint(3, before))
+	s.expectEqual("the refusals and the listing", fmt.Sprint(len(output.Errors), after), fmt.Sprint(2, before))
 
 	stranger := s.createClient("--bucket", "other")
 	requireResult(stranger.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("other")}))(s)
@@ -186,5 +188,35 @@ func testVersionPermissions(s site) {
 	for path, status := range map[string]int{"/photo": 200, "/photo?versionId=" + *first: 403, "/photo?versionId=" + *second: 403, "?versions": 403} {
 		response := s.sendRequest(http.MethodGet, s.getURL(path), "")
 		s.expectEqual("anonymous "+path, fmt.Sprint(response.StatusCode, response.Header["X-Amz-Version-Id"]), fmt.Sprint(status, []string{}))
+	}
+}
+
+func testDeleteOfCurrentVersion(s site) {
+	ctx, key, writer := s.T.Context(), new("photo"), s.createClient()
+	first, second := s.putObject(*key, "first"), s.putObject(*key, "second")
+	input := &s3.DeleteObjectInput{Bucket: s.bucket, Key: key, VersionId: second}
+	for _, flag := range []string{"--read-only", "--append-only", "--write-only"} {
+		s.expectEqual("a delete with "+flag, getErrorCode(s.createClient(flag).DeleteObject(ctx, input)), "AccessDenied")
+	}
+	deleted := requireResult(writer.DeleteObject(ctx, input))(s)
+	s.expectEqual("the delete marker", deleted.DeleteMarker != nil && *deleted.VersionId != *second, true)
+	s.expectEqual("a purge of the retained version", getErrorCode(writer.DeleteObject(ctx, input)), "AccessDenied")
+	s.expectEqual("the object and its versions", []string{s.readObject(*key, nil), s.readObject(*key, first), s.readObject(*key, second)},
+		[]string{"NoSuchKey", "first", "second"})
+
+	third := s.putObject(*key, "third")
+	identifiers := []types.ObjectIdentifier{{Key: key, VersionId: second}, {Key: key, VersionId: third}, {Key: key, VersionId: first}}
+	output := requireResult(writer.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: s.bucket, Delete: &types.Delete{Objects: identifiers}}))(s)
+	s.expectEqual("the deleted and refused counts", []int{len(output.Deleted), len(output.Errors)}, []int{1, 2})
+	s.expectEqual("the object and its version", []string{s.readObject(*key, nil), s.readObject(*key, third)}, []string{"NoSuchKey", "third"})
+
+	// A delete of the earlier version never takes the object that replaces it.
+	for round := range 20 {
+		input.VersionId = s.putObject(*key, fmt.Sprint("earlier ", round))
+		var deleting sync.WaitGroup
+		deleting.Go(func() { _, _ = writer.DeleteObject(ctx, input) })
+		s.putObject(*key, fmt.Sprint("later ", round))
+		deleting.Wait()
+		s.expectEqual("the object after a concurrent delete", s.readObject(*key, nil), fmt.Sprint("later ", round))
 	}
 }

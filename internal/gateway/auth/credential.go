@@ -51,7 +51,7 @@ func GetAccess(entry *wire.Credential) wire.CredentialLimits_Access {
 	return entry.Limits.GetAccess()
 }
 
-// AllowsPurge reports whether a directory entry may end retained versions early. An entry that does not say is a
+// AllowsPurge reports whether a directory entry may end retained versions early. An entry that does not say is a local
 // cluster's first credential, or one of an earlier release.
 func AllowsPurge(entry *wire.Credential) bool {
 	if entry.AllowsPurge == nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -78,7 +77,8 @@ func (p *publicSnapshot) hasPrivatePrefix(name Name) bool {
 		return false
 	}
 	// A prefix covers every spelling that looks equal, because its operator cannot see which one is stored.
-	key := norm.NFC.String(name.Key)
+	// With the slash, it also covers the object that has its name.
+	key := norm.NFC.String(name.Key) + "/"
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
@@ -192,40 +192,14 @@ type PublicSettings struct {
 
 // SetPublicRead opens or closes a bucket, and returns once no gateway admits a request under its earlier settings.
 func (s *Store) SetPublicRead(ctx context.Context, bucket string, settings PublicSettings) error {
-	edit := func(stored *wire.BucketSettings) {
+	edit := func(stored *wire.BucketSettings) error {
 		stored.PublicRead, stored.MaxAgeS = settings.PublicRead, settings.MaxAgeS
+		return nil
 	}
 	if err := s.editSettings(ctx, bucket, edit, "public_read", settings.PublicRead, "max_age_s", settings.MaxAgeS); err != nil {
 		return err
 	}
 	return waitForSnapshotExpiry(ctx)
-}
-
-// maxPrivatePrefixCount bounds the comparisons of an anonymous read.
-const maxPrivatePrefixCount = 16
-
-// SetPrivatePrefixes replaces the directories that SetPublicRead does not open, and returns them, each with its final slash,
-// once every gateway applies them.
-func (s *Store) SetPrivatePrefixes(ctx context.Context, bucket string, directories []string) ([]string, error) {
-	if len(directories) > maxPrivatePrefixCount {
-		return nil, fmt.Errorf("%w: there are %d private prefixes; the limit is %d", ErrInvalidKey, len(directories), maxPrivatePrefixCount)
-	}
-	prefixes := make([]string, len(directories))
-	for index, directory := range directories {
-		if err := (Name{bucket, directory}).Validate(); err != nil {
-			return nil, fmt.Errorf("private prefix %d: %w", index+1, err)
-		}
-		// Such a prefix would protect none of the keys that its operator means.
-		if directory = strings.TrimSuffix(directory, "/"); !fs.ValidPath(directory) || directory == "." || strings.Contains(directory, "*") {
-			return nil, fmt.Errorf("%w: the private prefix is %q; expected a directory in the bucket, such as drafts/, without '*', '.', '..' or a leading slash",
-				ErrInvalidKey, directories[index])
-		}
-		prefixes[index] = directory + "/"
-	}
-	if err := s.editSettings(ctx, bucket, func(stored *wire.BucketSettings) { stored.PrivatePrefixes = prefixes }, "private_prefixes", prefixes); err != nil {
-		return nil, err
-	}
-	return prefixes, waitForSnapshotExpiry(ctx)
 }
 
 func waitForSnapshotExpiry(ctx context.Context) error {

@@ -118,6 +118,20 @@ func (s *Store) FindDeleteMarker(ctx context.Context, name Name) (*wire.DeleteMa
 	return nil, err
 }
 
+// DeleteCurrentVersion is AddDeleteMarker for the object with an ID. If the name has another object or none, it fails with refusal.
+func (s *Store) DeleteCurrentVersion(ctx context.Context, name Name, versionID uint64, refusal error) (markerID uint64, err error) {
+	change := newDeleteChange(name, nil)
+	change.RequestKey = computeChangeKey(ctx, change, versionID)
+	result, err := s.deleteName(ctx, change, func() error {
+		object, err := s.Stat(ctx, name)
+		if errors.Is(err, ErrNoObject) || err == nil && object.VersionId != versionID {
+			return refusal
+		}
+		return err
+	})
+	return result.GetVersionId(), err
+}
+
 // RemoveVersion deletes the object, retained version or delete marker with an ID for good, as wire.ChangeName.RemovedVersionId
 // describes. It succeeds if there is none.
 func (s *Store) RemoveVersion(ctx context.Context, name Name, versionID uint64) (isDeleteMarker bool, err error) {

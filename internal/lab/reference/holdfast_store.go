@@ -2,6 +2,7 @@ package reference
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -54,7 +55,11 @@ func (s *holdfastStore) NewReadRequest(ctx context.Context, gatewayIndex int, re
 	switch read.Addressing {
 	case workload.ByLink:
 		name, credential := names.Name{Bucket: bucketName, Key: getObjectName(read.File).Key}, &auth.Credential{AccessKey: s.accessKey, SecretKey: s.secretKey}
-		link := s3api.PresignRead(s.options.getGatewayURL(gatewayIndex, s3Port), name, credential, time.Now(), time.Hour)
+		var contentHash []byte
+		if contentHash, err = hex.DecodeString(read.File.SHA256); err != nil {
+			return nil, err
+		}
+		link := s3api.PresignRead(s.options.getGatewayURL(gatewayIndex, s3Port), name, contentHash, credential, time.Now(), time.Hour)
 		request, err = http.NewRequestWithContext(ctx, http.MethodGet, link, nil)
 	case workload.ByName:
 		request, err = s.newRequest(ctx, gatewayIndex, http.MethodGet, getObjectPath(read.File))

@@ -140,10 +140,11 @@ func (c *conn) handleTrailer(s *stream, frame *http2.MetaHeadersFrame) {
 	}
 }
 
-// endBody leaves the answer to a short body to the handler.
+// endBody takes a short body for a malformed request (RFC 9113, section 8.1.1).
 func (s *stream) endBody() {
 	if s.body.missingBytes > 0 {
-		s.discardBody(fmt.Errorf("the body lacks %d bytes of its Content-Length: %w", s.body.missingBytes, io.ErrUnexpectedEOF))
+		cause := fmt.Errorf("the body lacks %d bytes of its Content-Length: %w", s.body.missingBytes, io.ErrUnexpectedEOF)
+		s.conn.resetStream(s.id, http2.ErrCodeProtocol, cause)
 	}
 	s.body.hasEnded = true
 	s.changed.Broadcast()

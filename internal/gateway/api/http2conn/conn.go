@@ -100,7 +100,9 @@ type conn struct {
 	// requestBytes is the cost of the running requests, and windowBytes what the receive window has taken from the budget.
 	requestBytes, windowBytes int64
 	// lastStreamID is the highest that the client has used.
-	lastStreamID          uint32
+	lastStreamID uint32
+	// goAwayStreamID is lastStreamID at the first GOAWAY frame. A later frame must not raise it (RFC 9113, section 6.8).
+	goAwayStreamID        uint32
 	isDraining, isClosing bool
 	sender
 	receiveWindow receiveWindow
@@ -135,7 +137,7 @@ func Serve(ctx context.Context, transport Transport, config Config) {
 			c.closeStream(s, fmt.Errorf("the HTTP/2 connection has ended: %w", net.ErrClosed))
 		}
 		if isViolation {
-			c.queueControl(c.controlFramer.WriteGoAway(c.lastStreamID, http2.ErrCode(code), nil))
+			c.queueGoAway(http2.ErrCode(code))
 		}
 		c.isDraining, c.isClosing = true, true
 		c.closeTimer.Reset(lingerTimeout)
@@ -170,10 +172,16 @@ func (c *conn) expireConnection() {
 
 // The remaining methods of this file require the mutex, except for readFrames.
 
+func (c *conn) queueGoAway(code http2.ErrCode) {
+	if !c.isDraining {
+		c.isDraining, c.goAwayStreamID = true, c.lastStreamID
+	}
+	c.queueControl(c.controlFramer.WriteGoAway(c.goAwayStreamID, code, nil))
+}
+
 func (c *conn) startDraining() {
 	if !c.isDraining {
-		c.isDraining = true
-		c.queueControl(c.controlFramer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil))
+		c.queueGoAway(http2.ErrCodeNo)
 		c.restartCloseTimer()
 	}
 }

@@ -81,10 +81,10 @@ func TestAnswersToFrames(t *testing.T) {
 
 		"whole upload":   {sendPut("5", sendData(5, true)), "1 status 204 end"},
 		"padded upload":  {sendPut("1", func(c *rawClient) { _ = c.WriteDataPadded(1, true, []byte{1}, make([]byte, 9)) }), "1 status 204 end"},
-		"short upload":   {sendPut("5", sendData(4, true)), "1 status 400 end"},
+		"short upload":   {sendPut("5", sendData(4, true)), protocolReset},
 		"long upload":    {sendPut("5", sendData(6, false)), protocolReset},
 		"trailer":        {sendPut("0", func(c *rawClient) { c.sendFields(1, true, "digest", "x") }), "1 status 202 end"},
-		"early trailer":  {sendPut("1", func(c *rawClient) { c.sendFields(1, true, "digest", "x") }), "1 status 400 end"},
+		"early trailer":  {sendPut("1", func(c *rawClient) { c.sendFields(1, true, "digest", "x") }), protocolReset},
 		"open trailer":   {sendPut("0", func(c *rawClient) { c.sendFields(1, false, "digest", "x") }), protocolReset},
 		"data after end": {afterWaiting(func(c *rawClient) error { return c.WriteData(1, true, nil) }), "1 reset STREAM_CLOSED"},
 
@@ -217,6 +217,19 @@ func TestDrainFinishesRunningRequests(t *testing.T) {
 		_ = c.WriteData(1, true, nil)
 		time.Sleep(lingerTimeout + time.Millisecond)
 		c.expectEvents("1 status 204 end, closed")
+	})
+}
+
+func TestLaterGoAwayKeepsLastStreamID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := dialRaw(t, serveScript).startReading()
+		c.sendRequest(1, "GET", "/wait")
+		synctest.Wait()
+		c.startDraining()
+		c.expectEvents("goaway 1 NO_ERROR")
+		c.sendRequest(3, "GET", "/")
+		_ = c.WriteRSTStream(5, 0)
+		c.expectEvents("3 reset REFUSED_STREAM, goaway 1 PROTOCOL_ERROR")
 	})
 }
 

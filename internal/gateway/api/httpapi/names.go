@@ -32,8 +32,8 @@ type NamesConfig struct {
 	S3Address string
 	// CheckS3Host returns an error unless that endpoint serves path-style requests to host.
 	CheckS3Host func(host string) error
-	// PresignRead returns a URL of an S3 endpoint that reads an object.
-	PresignRead func(endpoint *url.URL, name names.Name, credential *auth.Credential, now time.Time, lifetime time.Duration) string
+	// PresignRead returns a URL of an S3 endpoint that reads an object while it has contentHash.
+	PresignRead func(endpoint *url.URL, name names.Name, contentHash []byte, credential *auth.Credential, now time.Time, lifetime time.Duration) string
 }
 
 // splitNamePath parses /v1/buckets/{bucket}/{resource}/{key}. It splits the escaped path, so that an escaped slash
@@ -90,7 +90,7 @@ func (h *Handler) addNameRoutes(metrics requestMetrics) {
 		"changes":  {allow: "GET, HEAD", get: define("list_changes", auth.ActionList, scopeListing, h.serveBucketChanges, "prefix", "cursor", "limit")},
 		"usage":    {allow: "GET, HEAD", get: define("usage", auth.ActionList, scopeBucket, h.serveUsage)},
 		"cors":     {allow: "PUT", put: define("set_cors", auth.ActionDelete, scopeBucket, h.serveCORSChange, "origins")},
-		"private":  {allow: "PUT", put: define("set_bucket", auth.ActionDelete, scopeCluster, h.servePrivatePrefixes, "prefixes")},
+		"private":  {allow: "PUT", put: define("set_bucket", auth.ActionDelete, scopeCluster, h.servePrivatePrefixes, "prefixes", "add", "remove")},
 		"settings": {allow: "PUT", put: define("set_bucket", auth.ActionDelete, scopeCluster, h.serveBucketSettings, "public_read", "max_age_s")},
 	}
 	preflight := define("preflight", noAction, scopeKey, h.servePreflight)
@@ -211,14 +211,19 @@ func (h *Handler) serveBucketSettings(current exchange) (int, error) {
 }
 
 func (h *Handler) servePrivatePrefixes(current exchange) (int, error) {
-	if !current.query.Has("prefixes") {
-		return 0, newRequestError("prefixes is missing; expected one directory on each line, or none to remove them")
+	query := current.query
+	if query.Has("prefixes") == (query.Has("add") || query.Has("remove")) {
+		return 0, newRequestError("expected either prefixes, or add and remove, with one directory or key on each line")
 	}
-	var directories []string
-	if text := current.query.Get("prefixes"); text != "" {
-		directories = strings.Split(text, "\n")
+	splitLines := func(text string) []string {
+		if text == "" {
+			return nil
+		}
+		return strings.Split(text, "\n")
 	}
-	prefixes, err := h.config.Names.Store.SetPrivatePrefixes(current.ctx, current.name.Bucket, directories)
+	prefixes, err := h.config.Names.Store.ChangePrivatePrefixes(current.ctx, current.name.Bucket, names.PrivatePrefixChange{
+		Added: splitLines(query.Get("prefixes") + query.Get("add")), Removed: splitLines(query.Get("remove")), RemovesOthers: query.Has("prefixes"),
+	})
 	if err != nil {
 		return 0, err
 	}
@@ -282,14 +287,18 @@ func (h *Handler) serveLink(current exchange) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if _, err := h.config.Names.Store.Stat(current.ctx, current.name); err != nil {
+	object, err := h.config.Names.Store.Stat(current.ctx, current.name)
+	if err != nil {
 		return 0, err
 	}
 	now, lifetime := time.Now().UTC().Truncate(time.Second), time.Duration(seconds)*time.Second
 	if expiresAt := current.credential.ExpiresAt; !expiresAt.IsZero() {
 		lifetime = min(lifetime, max(expiresAt.Sub(now).Truncate(time.Second), time.Second))
 	}
-	link := client.Link{URL: h.config.Names.PresignRead(endpoint, current.name, current.credential, now, lifetime), ExpiresAt: now.Add(lifetime)}
+	link := client.Link{
+		URL:       h.config.Names.PresignRead(endpoint, current.name, object.Sha256, current.credential, now, lifetime),
+		ExpiresAt: now.Add(lifetime), SHA256: hex.EncodeToString(object.Sha256),
+	}
 	return h.writeJSON(current, http.StatusOK, link), nil
 }
 

@@ -14,8 +14,9 @@ import (
 // maxDeleteKeys is the most keys of a DeleteObjects.
 const maxDeleteKeys = 1000
 
-// deleteVersion deletes a name's object if versionText is nil, and otherwise purges that version. markerID is the ID of the
-// delete marker that it added or removed, or zero.
+// deleteVersion deletes a name's object if versionText is nil, and otherwise purges that version. Without the right to purge,
+// the current version gets an ordinary delete, because some clients name it whenever they know its ID. markerID is the ID of
+// the delete marker that it added or removed, or zero.
 func (h *Handler) deleteVersion(e *exchange, name names.Name, versionText *string, condition *names.Condition) (markerID uint64, err error) {
 	var versionID *uint64
 	if versionText != nil {
@@ -30,6 +31,9 @@ func (h *Handler) deleteVersion(e *exchange, name names.Name, versionText *strin
 	}
 	if condition != nil {
 		return 0, newError(codeNotImplemented, "the delete of a version supports no condition")
+	}
+	if refusal := auth.AuthorizeActor(e.ctx, auth.ActionDelete|auth.ActionPurge, auth.Key(name.Bucket, name.Key)); refusal != nil {
+		return h.Names.DeleteCurrentVersion(e.ctx, name, *versionID, refusal)
 	}
 	if isDeleteMarker, err := h.Names.RemoveVersion(e.ctx, name, *versionID); !isDeleteMarker {
 		return 0, err

@@ -34,7 +34,7 @@ func explainError(response *apiError) (title, advice string) {
 	case response.Code == codeInvalidAccessKey.name:
 		return "This link has expired", "The token that made it has expired or was revoked. Ask the person who sent it for a new link."
 	case response.status == http.StatusNotFound:
-		return "This file was not found", "It may have been renamed or deleted. Ask the person who sent the link."
+		return "This file was not found", "It may have been renamed, replaced or deleted. Ask the person who sent the link."
 	case response.status == http.StatusServiceUnavailable || response.status == http.StatusInternalServerError:
 		return "This file is temporarily unavailable", "Try again in a few minutes."
 	}

@@ -51,6 +51,9 @@ func parseUploadChecksum(header http.Header) (*wire.ObjectChecksum, error) {
 	default:
 		return nil, newError(codeInvalidRequest, "x-amz-checksum-type is %.40q; expected COMPOSITE or FULL_OBJECT", checksumType)
 	}
+	if checksum.IsComposite && algorithm == "CRC64NVME" || !checksum.IsComposite && !strings.HasPrefix(algorithm, "CRC") {
+		return nil, newError(codeInvalidRequest, "the checksum type %s cannot be used with the algorithm %s", getChecksumType(checksum), algorithm)
+	}
 	return checksum, nil
 }
 

@@ -30,7 +30,7 @@ type operation struct {
 }
 
 var (
-	readParameters = slices.AppendSeq([]string{"versionId", "partNumber", httpheader.PlayerParameter}, maps.Keys(responseOverrides))
+	readParameters = slices.AppendSeq([]string{"versionId", "partNumber", httpheader.PlayerParameter, contentTagParameter}, maps.Keys(responseOverrides))
 	// unsupportedSubresources select the other operations that S3 has on an object.
 	unsupportedSubresources = []string{"attributes", "restore", "select", "torrent"}
 )

@@ -13,7 +13,7 @@ import (
 func TestPresignedLinkIsAccepted(t *testing.T) {
 	credential := &auth.Credential{AccessKey: testCredential.AccessKeyID, SecretKey: testCredential.SecretAccessKey}
 	for _, key := range []string{"plain/key.jpg", "a b/../é+"} {
-		link := PresignRead(&url.URL{Scheme: "http", Host: "127.0.0.1:7401"}, names.Name{Bucket: "bucket", Key: key}, credential, testTime, time.Minute)
+		link := PresignRead(&url.URL{Scheme: "http", Host: "127.0.0.1:7401"}, names.Name{Bucket: "bucket", Key: key}, []byte(key), credential, testTime, time.Minute)
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, link, nil)
 		if err != nil {
 			t.Fatal(err)

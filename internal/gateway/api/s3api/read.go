@@ -101,6 +101,9 @@ func (h *Handler) getObject(e *exchange) error {
 		}
 	}
 	err := h.Names.VisitVersion(e.ctx, e.name, e.versionID, func(object *names.Object) error {
+		if err := e.checkContentTag(object); err != nil {
+			return err
+		}
 		if e.isDownloadPageRequest() {
 			h.serveDownloadPage(e, object)
 			return nil

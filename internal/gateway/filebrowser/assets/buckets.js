@@ -15,14 +15,15 @@ export async function listRoots(session, isDeleted, signal) {
   return buckets.map((bucket) => `${bucket.name ?? bucket}/`);
 }
 
-// A private prefix covers every spelling that looks equal, so these are in normalization form C.
+// A private prefix covers every spelling that looks equal, so these are in normalization form C. It also covers the
+// object that has its name, without the final slash.
 const listPrivatePaths = (buckets, path) => {
   const { bucket } = splitPath(path);
   return (buckets.get(bucket)?.private_prefixes ?? []).map((prefix) => `${bucket}/${prefix}`.normalize("NFC"));
 };
 
 export const isPublic = (session, buckets, path) => Boolean(session.public_read || buckets.get(splitPath(path).bucket)?.public_read) &&
-  !listPrivatePaths(buckets, path).some((prefix) => path.normalize("NFC").startsWith(prefix));
+  !listPrivatePaths(buckets, path).some((prefix) => `${path}/`.normalize("NFC").startsWith(prefix));
 
 // Reports whether a move of entry to target can give a private object a public name. A public directory can contain a private one.
 export function mayPublish(session, buckets, entry, target) {

@@ -43,13 +43,12 @@ function askForLink(object) {
   openForm({
     title: "Make a link", submitLabel: "Make link",
     fields: [
-      createNote("Anyone who has the link can read this file until the link expires, or your token is revoked."), createHTML("label", {}, "Valid for", lifetime),
+      createNote("Anyone who has the link can read this file until the link expires, the file is replaced or deleted, or your token is revoked."), createHTML("label", {}, "Valid for", lifetime),
       createHTML("label", {}, "Public address of the S3 endpoint, if it is behind a proxy", endpoint), result,
     ],
     async submit() {
       const link = await callAPI("GET", formatKeyURL("links", object.path), { query: { lifetime_s: lifetime.value, endpoint: endpoint.value } });
-      // A link reads whatever its name has.
-      if ((await findObject(object.path))?.sha256 !== object.sha256) throw new Error("the file was replaced after you opened it; open it again to see what a link would share");
+      if (link.sha256 !== object.sha256) throw new Error("the file was replaced after you opened it; open it again to see what a link would share");
       const output = createHTML("input", { readonly: "", id: "link", value: link.url + parameter + (object.size > downloadPageBytes ? "&download_page=true" : "") });
       const label = createHTML("span", {}, `Link, until ${formatLocalTime(link.expires_at)}`);
       result.replaceChildren(createHTML("label", {}, label, output));
