@@ -38,8 +38,34 @@ An earlier series at 1.1 took 43 s in the background and 41 s with 10 s. Without
 | Deadline of 3 s | 13 to 15 s | 14 to 17 s | 1 of 410 | 3.4 to 10.5 s |
 | **Deadline of 10 s** | 14 to 19 s | 16 to 27 s | 0 of 547 | 3.6 to 6.5 s |
 
-## Decision
+## First decision, since replaced
 
-The last reachable copy is read with a deadline of 10 s, so it yields to every photo that is not late yet, but not to a large download, [which can starve](bugs/last-copy-repairs-starve-reads.md). That shortened the repair by 15% on average and by up to a third, and added no miss.
+The last reachable copy was read with a deadline of 10 s, so it yields to every photo that is not late yet, but not to a large download, [which can starve](bugs/last-copy-repairs-starve-reads.md). That shortened the repair by 15% on average and by up to a third, and added no miss.
 Full priority would gain 1 to 2 ppm of reachability, and make a third of a busy holder's reads late, against a budget of 100 ppm for all misses.
 Files with two reachable copies stay in the background, because a mass departure puts a large part of the archive in that state. The simulator's results omit this priority.
+
+## A reserved share
+
+**The deadline lost files.** A model tester let a last holder with 1 MB/s stay for 40 s, where its 100 photos need 10. With four readers and no cache, 9, 18 and 37 files were lost, and 70 with eight.
+A part preceded photos only in the last 1.5 s of its deadline. If it was unsent by then, it counted as late, and yielded for another 40 s. So the repair could fall to 3% of the uplink.
+The measurements above had missed that, because their readers did not wait for each other, and ended as copies appeared.
+
+A deadline orders bytes, and cannot divide them: the same rule starved the repair behind photos, and [downloads behind the repair](bugs/last-copy-repairs-starve-reads.md).
+
+| Option | Result |
+| --- | --- |
+| A last copy stays urgent after its deadline | The tester's prototype saved all files within 20 s. Downloads still starve, and the share depends on the uplink's speed. |
+| No deadline | Not built. By the code, the share is one over the number of busy lanes and gateways. |
+| Half for each side | Not built. The earlier tester's holder left after 139 s and needed 105, so any share under 76% loses files that were saved before. |
+| More for timely photos than for downloads | Not built. At two fifths for photos, that case is computed to end within 2 s of the loss. |
+| **Four bytes of last copies for each byte of reads** | All 100 files are saved within 15 s, with four and with eight readers, and no read fails. |
+
+The cost is that a holder serves reads at a fifth of its rate while it sends last copies. Reads of its other files move to other holders, and those of the last copies can be late. A lost file ranks above that.
+
+**In the link.** Earlier releases reject an unknown lane, so the class is a flag, and uses the background lanes. In a foreground lane, a partly sent part would block photos of its size.
+One balance counts bytes for all connections of an uplink, because turns differ in size.
+A routine part that began between two batches would have blocked the lane for a fifth of the time, so it is aborted and sent again. It gets the share itself once 16 times its size has passed it.
+
+**Earlier peers** all send a deadline that passed an hour ago before everything else, so the gateway uses that, and divides the time itself.
+After 2 s it lets the running reads end. If a read that began alone found clients' bytes in the peer's queue, it then pauses for a quarter of that time.
+Unlike the reverted attempt, no read ever yields, so the clients cannot take more than the pause. Their bytes come in bursts, so photos from such a peer are late.

@@ -13,7 +13,7 @@ func TestOnlyRepairOfLastReachableCopyHasDeadline(t *testing.T) {
 		isUrgent      bool
 		expectedMs    int64
 	}{
-		"last copy":   {[]uint64{1}, true, link.DeferredDeadline.Milliseconds()},
+		"last copy":   {[]uint64{1}, true, link.EarliestDeadline.Milliseconds()},
 		"two sources": {[]uint64{1, 2}, true, 0},
 		"not at risk": {[]uint64{1}, false, 0},
 	} {

@@ -82,9 +82,10 @@ func (d *daemon) newMux() *link.Mux {
 	return mux
 }
 
-func (d *daemon) admitRead() error {
+// admitRead admits the read of a last copy whatever clients have queued.
+func (d *daemon) admitRead(isLastCopy bool) error {
 	syncutil.Notify(d.activityWakeup)
-	if queuedBytes := d.uplink.Load().GetQueuedBytes(); queuedBytes > maxQueuedReadBytes {
+	if queuedBytes := d.uplink.Load().GetQueuedBytes(); queuedBytes > maxQueuedReadBytes && !isLastCopy {
 		return link.Errorf(link.CodeOverloaded, "%d bytes wait for the uplink; the limit is %d", queuedBytes, maxQueuedReadBytes)
 	}
 	return nil
@@ -98,8 +99,8 @@ func (d *daemon) makeReadResponse() *wire.ReadResponse {
 	return nil
 }
 
-func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
-	if err := d.admitRead(); err != nil {
+func (d *daemon) handleRead(ctx context.Context, request *wire.ReadRequest, _ []byte) (*wire.ReadResponse, []byte, error) {
+	if err := d.admitRead(link.IsReservedCall(ctx)); err != nil {
 		return nil, nil, err
 	}
 	data, err := d.store.Read(request)
@@ -107,7 +108,7 @@ func (d *daemon) handleRead(_ context.Context, request *wire.ReadRequest, _ []by
 }
 
 func (d *daemon) handleCachedRead(request *wire.ReadRequest) (*wire.ReadResponse, []byte, error) {
-	if err := d.admitRead(); err != nil {
+	if err := d.admitRead(false); err != nil {
 		return nil, nil, err
 	}
 	data, ok := d.store.ReadCached(request)

@@ -1,4 +1,4 @@
-# Repairs of last copies starve clients' reads (open)
+# Repairs of last copies starve clients' reads
 
 **Found by** a model tester. A holder with 1 MB/s had the only reachable copies of eight files of 20 MB. A read that needs 20 s got no answer in 100 s while they were repaired.
 
@@ -29,6 +29,7 @@ Real processes, one run each: a holder with 1 MB/s has the last copies of eight 
 **It was reverted, because it lost files.** A second model tester used uplinks of 100 and 250 kB/s and photos of 1 MB. Downloads then took about 40% of the uplink, and 1 to 3 files were lost when the holder left after 139 s. Without the change, all were saved in 105 s.
 The likely cause is that a part which began while yielding stayed split into chunks, and the holder began a download's chunk in each gap. Even an exact eighth would lose files that the full uplink saves.
 
-**Not built.** A share in the holder's send queue needs accounting across lanes and connections on the path of every read, and upgraded peers.
+**Fix.** Clients keep a fifth of the uplink, by a [share in the holder's send queue](../repair-priority.md#a-reserved-share). The tester's 105 s then become at most 131 s, which is within the 139.
+That figure is computed; the tester's script was not run again.
 
-**Test.** `TestDownloadProgressesWhileItsHolderSendsLastCopies` is an expected failure.
+**Test.** `TestDownloadProgressesWhileItsHolderSendsLastCopies` was an expected failure, and passes.

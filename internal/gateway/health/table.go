@@ -122,6 +122,7 @@ type Peer struct {
 	waiterCounts, continuationCounts [rankCount]atomic.Int32
 	// SourcePace and DestinationPace describe the peer's background reads and writes.
 	SourcePace, DestinationPace CopyPace
+	lastCopyGate                lastCopyGate
 	// slowUntil is nil unless the peer has been a slow source.
 	slowUntil atomic.Pointer[time.Time]
 

@@ -92,6 +92,8 @@ type Writer struct {
 	placement              uint32
 	file                   *wire.FileEntry
 	IsStaged, IsBackground bool
+	// IsReserved is as in link.Request.
+	IsReserved bool
 	// IsPending, KeptFreeShare and BootID are as in wire.AppendRequest.
 	IsPending     bool
 	KeptFreeShare float64
@@ -154,6 +156,9 @@ func (w *Writer) sendPart(ctx context.Context, index int64, part Part) error {
 	return w.peer.GuardCall(ctx, timeout, func(ctx context.Context, caller link.Caller) error {
 		if w.IsBackground {
 			caller = link.WithBackground(caller)
+		}
+		if w.IsReserved {
+			caller = link.WithReservedShare(caller)
 		}
 		answer, _, err := wire.Append.CallWithPayload(ctx, caller, request, part.Data)
 		if err == nil && answer.Complete {

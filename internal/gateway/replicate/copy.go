@@ -187,6 +187,7 @@ func (j *copyJob) copyFile(ctx context.Context, file *wire.FileEntry) error {
 	if request.DestinationPeerId != 0 {
 		destination = c.config.Health.GetPeer(request.DestinationPeerId)
 		writer = peerwrite.NewWriter(destination, request.VolumeId, request.Placement, file)
+		writer.IsReserved = j.getUrgency() == health.CopyLast
 		writer.IsStaged, writer.IsBackground, writer.KeptFreeShare, writer.BootID = request.Staged, true, request.KeptFreeShare, request.DestinationBootId
 	}
 	cipher := c.config.Key.NewFileCipher(id, size)
@@ -437,12 +438,11 @@ func (j *copyJob) readFromSource(ctx context.Context, cipher *crypt.FileCipher, 
 	}
 	err = peer.GuardCall(ctx, peerwrite.BackgroundPartTimeout, func(ctx context.Context, caller link.Caller) (err error) {
 		if j.getUrgency() == health.CopyLast {
-			// A nearer deadline makes photos late; see journal/repair-priority.md.
-			request.DeadlineMs = int32(link.DeferredDeadline.Milliseconds())
+			sealed, err = peer.ReadLastCopy(ctx, caller, request)
 		} else {
-			caller = link.WithBackground(caller)
+			_, sealed, err = wire.Read.CallWithPayload(ctx, link.WithBackground(caller), request, nil)
 		}
-		if _, sealed, err = wire.Read.CallWithPayload(ctx, caller, request, nil); err != nil {
+		if err != nil {
 			return err
 		}
 		j.transferredBytes.Add(int64(len(sealed)))

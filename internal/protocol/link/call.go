@@ -27,6 +27,9 @@ type Request struct {
 	Target uint64
 	// Background makes the request and its response yield to foreground traffic.
 	Background bool
+	// IsReserved gives the response a guaranteed share of its sender's uplink, and with Background the request too.
+	// Releases up to 67e65ec4 ignore it.
+	IsReserved bool
 	// Header is an encoded protobuf message. Payload is bulk data, which is never parsed.
 	Header, Payload []byte
 	// Interrupt, once closed, ends a call on a Conn or a Pool as its context would, but with ErrInterrupted. Many calls
@@ -40,6 +43,8 @@ type Request struct {
 // Response is the message that completes a successful call.
 type Response struct {
 	Header, Payload []byte
+	// IsReserved reports that the handler's side honoured Request.IsReserved. A Conn sets it.
+	IsReserved bool
 
 	// isPooled lets a Conn recycle the payload after sending it.
 	isPooled bool

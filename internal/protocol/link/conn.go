@@ -179,7 +179,7 @@ func (c *Conn) Call(ctx context.Context, request Request) (Response, error) {
 	call := &outgoingCall{done: make(chan struct{})}
 	call.request = message{
 		kind:     frameRequest,
-		envelope: envelope{method: request.Method, target: request.Target, isBackground: request.Background},
+		envelope: envelope{method: request.Method, target: request.Target, isBackground: request.Background, isReserved: request.IsReserved},
 	}
 	isWriter, shouldYield, err := c.startCall(call, request)
 	if err != nil {

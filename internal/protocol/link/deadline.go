@@ -16,6 +16,9 @@ const DeferredDeadline = 10 * time.Second
 // UrgentTime is the distance of a deadline from which its response precedes all that have more time.
 const UrgentTime = 1500 * time.Millisecond
 
+// EarliestDeadline is the distance of a deadline whose response precedes all others, in every release.
+const EarliestDeadline = -maxDeadline
+
 const (
 	// maxDeadline bounds the distance of a deadline from the present, in both directions.
 	maxDeadline = time.Hour
@@ -25,6 +28,7 @@ const (
 	lateOffset = 40 * time.Second
 
 	foregroundLaneMask = (1<<sizeClassCount - 1) << firstForegroundLane
+	backgroundLaneMask = (1<<sizeClassCount - 1) << firstBackgroundLane
 )
 
 // timedRequest is a request header that says in how many milliseconds its response is due, and when it should arrive.

@@ -30,6 +30,7 @@ const (
 	maxFrameData    = 3 * recordSize
 	maxErrorLength  = 4 << 10
 	flagBackground  = 1
+	flagReserved    = 2
 )
 
 // A message's size and priority determine its lane. A lane carries one message at a time, in order, and frames of
@@ -45,7 +46,7 @@ const (
 	laneCount           = firstBackgroundLane + sizeClassCount
 )
 
-// envelope describes a message. It is encoded in field order, with isBackground as a flags byte.
+// envelope describes a message. It is encoded in field order, with isBackground and isReserved as a flags byte.
 type envelope struct {
 	callID       uint32
 	headerSize   uint32
@@ -53,6 +54,7 @@ type envelope struct {
 	method       uint16 // 0 in a response.
 	code         Code   // CodeOK in a request. Otherwise, the header is the message and the payload the redirect.
 	isBackground bool
+	isReserved   bool
 	target       uint64 // 0 in a response.
 }
 
@@ -80,6 +82,9 @@ func appendEnvelope(dst []byte, e *envelope) []byte {
 	if e.isBackground {
 		flags = flagBackground
 	}
+	if e.isReserved {
+		flags |= flagReserved
+	}
 	dst = binary.BigEndian.AppendUint32(dst, e.callID)
 	dst = binary.BigEndian.AppendUint32(dst, e.headerSize)
 	dst = binary.BigEndian.AppendUint32(dst, e.payloadSize)
@@ -96,6 +101,7 @@ func parseEnvelope(data []byte) (envelope, error) {
 		method:       binary.BigEndian.Uint16(data[12:]),
 		code:         Code(data[14]),
 		isBackground: data[15]&flagBackground != 0,
+		isReserved:   data[15]&flagReserved != 0,
 		target:       binary.BigEndian.Uint64(data[16:]),
 	}
 	if size := uint64(e.headerSize) + uint64(e.payloadSize); size > MaxMessageSize {

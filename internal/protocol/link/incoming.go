@@ -25,6 +25,9 @@ func (a *admission) admit(request *envelope, options *Options) error {
 		return err
 	}
 	excess := a.count - options.MaxConcurrentRequests
+	if request.isReserved {
+		excess -= reservedCallLimit
+	}
 	if excess >= reservedRequestSlots || excess >= 0 && a.countByMethod[request.method] > 0 {
 		return Errorf(CodeOverloaded, "%d requests are in progress; the limit is %d", a.count, options.MaxConcurrentRequests)
 	}
@@ -82,6 +85,9 @@ func (c *Conn) startHandler(call *incomingCall, header, payload []byte) {
 		return
 	}
 	ctx, cancel := context.WithCancel(c.handlerContext)
+	if call.request.isReserved {
+		ctx = context.WithValue(ctx, reservedCallKey{}, true)
+	}
 	call.cancelHandler = cancel
 	c.tasks.Add(1)
 	go c.serveCall(ctx, cancel, call, header, payload)
@@ -94,6 +100,7 @@ func (c *Conn) serveCall(ctx context.Context, cancel context.CancelFunc, call *i
 		Method:     call.request.method,
 		Target:     call.request.target,
 		Background: call.request.isBackground,
+		IsReserved: call.request.isReserved,
 		Header:     header,
 		Payload:    payload,
 		isReceived: true,
@@ -129,6 +136,10 @@ func (c *Conn) queueResponseLocked(call *incomingCall, response Response, err er
 		incoming: call,
 		payload:  outgoingPayload{isPooled: response.isPooled, borrowed: response.borrowed},
 		schedule: response.schedule,
+	}
+	// A forwarded response has the share only if the peer has given it one.
+	if call.request.isReserved && (call.request.target == 0 || response.IsReserved) {
+		call.response.isBackground, call.response.isReserved, call.response.schedule = true, true, schedule{}
 	}
 	call.response.setBody(response.Header, response.Payload)
 	c.queue.push(&call.response)

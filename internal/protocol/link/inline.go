@@ -23,7 +23,7 @@ func (m Method[Req, Resp]) HandleInline(mux *Mux, handler func(*Req) (*Resp, []b
 
 // serveInline reports whether an inline handler has answered call.
 func (r *frameReader) serveInline(call *incomingCall, header []byte) bool {
-	if r.mux == nil || call.request.target != 0 {
+	if r.mux == nil || call.request.target != 0 || call.request.isReserved {
 		return false
 	}
 	handler := r.mux.getInlineHandler(call.request.method)

@@ -25,6 +25,9 @@ type message struct {
 	previous, next *message
 	sentSize       int
 	isQueued       bool
+	// The messages with hasReservedShare are the first of their lane. overtakingBytes is the size of those that passed this one.
+	hasReservedShare bool
+	overtakingBytes  int
 }
 
 func (m *message) setBody(header, payload []byte) {
@@ -61,12 +64,14 @@ func sliceBody(header []byte, start, end int) (headerPart []byte, payloadStart, 
 
 // demand says which kinds of traffic wait. Urgent traffic is control frames and small messages; the rest is bulk.
 type demand struct {
-	urgent, foreground, background bool
+	urgent, foreground, background, reserved bool
 	// deadline is the earliest rank of the foreground messages, or zero. Only the writer sets it, for the Uplink.
 	deadline time.Time
 }
 
-func (d demand) hasBulk() bool { return d.foreground || d.background }
+func (d demand) hasBulk() bool { return d.hasUnreservedBulk() || d.reserved }
+
+func (d demand) hasUnreservedBulk() bool { return d.foreground || d.background }
 
 // sendQueue schedules one connection's outgoing frames. The connection's mutex guards it.
 type sendQueue struct {
@@ -77,8 +82,11 @@ type sendQueue struct {
 	size int
 	// occupied has one bit for each lane that has a message.
 	occupied uint32
-	// lastForegroundLane and lastBackgroundLane are the round-robin cursors.
-	lastForegroundLane, lastBackgroundLane uint8
+	// These are the round-robin cursors.
+	lastForegroundLane, lastBackgroundLane, lastReservedLane uint8
+	// uplinkBalance replaces ownBalance while an Uplink paces the connection.
+	ownBalance    reservedBalance
+	uplinkBalance *reservedBalance
 	// foregroundTurns counts the foreground frames that were sent while background traffic waited.
 	foregroundTurns int
 	// ranksExpireAt is zero, or not after the next change of a rank.
@@ -87,11 +95,12 @@ type sendQueue struct {
 }
 
 func (q *sendQueue) getDemand() demand {
-	const priorityMask = 1<<sizeClassCount - 1
+	reservedLanes := q.listReservedLanes()
 	return demand{
 		urgent:     len(q.control) > 0 || q.lanes[smallLane].head != nil,
-		foreground: q.occupied>>firstForegroundLane&priorityMask != 0,
-		background: q.occupied>>firstBackgroundLane&priorityMask != 0,
+		foreground: q.occupied&foregroundLaneMask != 0,
+		background: q.occupied&backgroundLaneMask != reservedLanes,
+		reserved:   reservedLanes != 0,
 	}
 }
 
@@ -99,15 +108,27 @@ func (q *sendQueue) push(m *message) {
 	if m.isQueued = true; !m.deadline.IsZero() {
 		q.setRank(m, time.Now())
 	}
+	// A foreground request's flag concerns only its response.
+	if m.hasReservedShare = m.isReserved && m.isBackground && m.getLane() != smallLane; m.hasReservedShare {
+		q.makeRoomForReserved(m)
+	}
 	q.insert(m)
 	q.addQueuedBytes(m, m.getSize())
 }
 
-// insert links m into its lane, before the unstarted messages with later ranks.
+// precedes reports whether m overtakes another unstarted message of its lane.
+func (m *message) precedes(other *message) bool {
+	if m.hasReservedShare || other.hasReservedShare {
+		return !other.hasReservedShare
+	}
+	return other.rank.After(m.rank)
+}
+
+// insert links m into its lane, before the unstarted messages that it precedes.
 func (q *sendQueue) insert(m *message) {
 	lane := &q.lanes[m.getLane()]
 	m.previous, m.next = lane.tail, nil
-	for m.previous != nil && m.previous.sentSize == 0 && m.previous.rank.After(m.rank) {
+	for m.previous != nil && m.previous.sentSize == 0 && m.precedes(m.previous) {
 		m.previous, m.next = m.previous.previous, m.previous
 	}
 	if m.previous == nil {
@@ -189,7 +210,10 @@ func (q *sendQueue) fill(b *batch, budget int, allowBulk bool, onSent func(*mess
 		q.appendFrame(b, smallLane, maxSmallMessageSize, onSent)
 	}
 	for allowBulk && b.size < budget && q.getDemand().hasBulk() {
-		q.appendFrame(b, q.selectBulkLane(), min(max(budget-b.size, minFrameData), maxFrameData), onSent)
+		lane, weight := q.selectBulkLane()
+		previousSize := b.size
+		q.appendFrame(b, lane, min(max(budget-b.size, minFrameData), maxFrameData), onSent)
+		q.getBalance().addBytes(b.size-previousSize, weight)
 		hasBulk = true
 	}
 	return hasBulk
@@ -209,26 +233,31 @@ func (q *sendQueue) appendFrame(b *batch, lane uint8, dataLimit int, onSent func
 	}
 }
 
-// selectBulkLane returns the next occupied bulk lane, or the one with the earliest rank. At least one must exist.
-func (q *sendQueue) selectBulkLane() uint8 {
-	waiting := q.getDemand()
-	firstLane, cursor := uint8(firstForegroundLane), &q.lastForegroundLane
+// selectBulkLane returns the next occupied bulk lane, or the one with the earliest rank, and the weight of its bytes in
+// the reservedBalance. At least one lane must be occupied.
+func (q *sendQueue) selectBulkLane() (lane uint8, weight int64) {
+	waiting, reservedLanes := q.getDemand(), q.listReservedLanes()
+	if waiting.reserved && (q.getBalance().isReservedTurn() || !waiting.hasUnreservedBulk()) {
+		return advanceCursor(&q.lastReservedLane, firstBackgroundLane, reservedLanes), -1
+	}
 	if waiting.background {
-		q.foregroundTurns++
-		if !waiting.foreground || q.foregroundTurns > backgroundShare {
-			firstLane, cursor, q.foregroundTurns = firstBackgroundLane, &q.lastBackgroundLane, 0
+		if q.foregroundTurns++; !waiting.foreground || q.foregroundTurns > backgroundShare {
+			q.foregroundTurns = 0
+			return advanceCursor(&q.lastBackgroundLane, firstBackgroundLane, q.occupied&^reservedLanes), backgroundShare
 		}
 	}
+	lane = advanceCursor(&q.lastForegroundLane, firstForegroundLane, q.occupied)
+	if head := q.lanes[lane].head; !head.rank.IsZero() && (head.next == nil || !head.next.rank.IsZero()) {
+		lane, _ = q.findEarliestLane()
+	}
+	return lane, ReservedWeight
+}
+
+// advanceCursor moves cursor to the next size class from firstLane that has a bit in lanes, and returns its lane.
+func advanceCursor(cursor *uint8, firstLane uint8, lanes uint32) uint8 {
 	for {
-		*cursor = (*cursor + 1) % sizeClassCount
-		lane := firstLane + *cursor
-		head := q.lanes[lane].head
-		if head == nil {
-			continue
+		if *cursor = (*cursor + 1) % sizeClassCount; lanes>>(firstLane+*cursor)&1 != 0 {
+			return firstLane + *cursor
 		}
-		if firstLane == firstForegroundLane && !head.rank.IsZero() && (head.next == nil || !head.next.rank.IsZero()) {
-			lane, _ = q.findEarliestLane()
-		}
-		return lane
 	}
 }

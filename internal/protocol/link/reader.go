@@ -230,7 +230,7 @@ func (r *frameReader) deliver(complete *partialMessage) {
 		}
 		return
 	}
-	result := callResult{response: Response{Header: header, Payload: payload, isPooled: true}}
+	result := callResult{response: Response{Header: header, Payload: payload, IsReserved: complete.isReserved, isPooled: true}}
 	if complete.code != CodeOK {
 		result = callResult{err: decodeError(complete.code, header, payload)}
 	}

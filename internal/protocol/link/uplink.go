@@ -49,6 +49,7 @@ type Uplink struct {
 	// lastDeadlineTurn is the last turn of any share with a deadline.
 	lastDeadlineTurn int64
 	waiters          []*uplinkShare
+	balance          reservedBalance
 
 	controller congestion.Controller
 	conns      []*Conn
@@ -62,10 +63,9 @@ type Uplink struct {
 // uplinkShare is one connection's state in an Uplink, whose mutex guards it.
 type uplinkShare struct {
 	flow
-	wake         chan struct{}
-	lastTurn     int64
-	isBackground bool
-	deadline     time.Time
+	wake     chan struct{}
+	lastTurn int64
+	waiting  demand
 }
 
 // NewUplink returns an Uplink that adapts its rate to the link, up to maxBytesPerSecond unless that is 0.
@@ -122,8 +122,9 @@ func (u *Uplink) getSendTime(byteCount float64) time.Duration {
 }
 
 // send either calls fill, charges the byte count that it returns and returns 0, or returns when to try again.
-// A share that must wait keeps its rank among the waiters until its next send or withdraw.
-func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill func(budget int, allowBulk bool) int) time.Duration {
+// A share that must wait keeps its rank among the waiters until its next send or withdraw. The balance that fill gets
+// is nil unless the share is paced.
+func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill func(budget int, allowBulk bool, balance *reservedBalance) int) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.refillTokens(now)
@@ -136,17 +137,18 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 		if !allowBulk && !waiting.urgent {
 			return maxUplinkDelay
 		}
-		fill(budget, allowBulk)
+		fill(budget, allowBulk, nil)
 		return 0
 	}
-	share.isBackground, share.deadline = !waiting.foreground, waiting.deadline
+	share.waiting, u.balance.limit = waiting, int64(ReservedWeight*u.burst)
+	isReservedTurn := waiting.reserved && u.balance.isReservedTurn()
 	if !waiting.hasBulk() {
 		u.removeWaiter(share, now)
 	} else if !slices.Contains(u.waiters, share) {
 		u.waiters = append(u.waiters, share)
 	}
 	bulkTokens := 0.0
-	if share.isBackground && u.getRank(share) > u.turnCount {
+	if !isReservedTurn && !waiting.foreground && u.getRank(share) > u.turnCount {
 		// A foreground share is no waiter while it writes. Tokens accumulate only if it does not need them.
 		bulkTokens = 2 * minUplinkDelay.Seconds() * u.rate
 	}
@@ -169,19 +171,22 @@ func (u *Uplink) send(share *uplinkShare, waiting demand, now time.Time, fill fu
 		if share.isAwaitingSpacing(now) {
 			budget = min(budget, share.spacingBytes+segmentSize) // The packet that wakes the receiver then has the marker.
 		}
+	}
+	if allowBulk && !isReservedTurn && waiting.hasUnreservedBulk() {
 		u.turnCount++
 		share.lastTurn = u.turnCount
-		if !share.deadline.IsZero() {
+		if !waiting.deadline.IsZero() {
 			u.lastDeadlineTurn = u.turnCount
 		}
 	}
-	u.tokens -= float64(fill(budget-budget%segmentSize-batchOverhead, allowBulk))
+	u.tokens -= float64(fill(budget-budget%segmentSize-batchOverhead, allowBulk, &u.balance))
 	// The write may block on a paused remote side, so the share must not delay the others meanwhile.
 	u.removeWaiter(share, now)
 	return 0
 }
 
-// findNextWaiter returns the share whose turn is next, or nil. The least recently served share is first, and a share
+// findNextWaiter returns the share whose turn is next, or nil. The balance decides between reserved data and the
+// rest. Then the least recently served share is first, and a share
 // with only background data counts as served backgroundShare turns later. Shares with deadlines count as served
 // together, and the earliest of them is first. A share whose bytes would wait in the kernel, during slow start or loss
 // recovery, gets only the turns that no other needs.
@@ -193,7 +198,8 @@ func (u *Uplink) findNextWaiter(now time.Time) (next *uplinkShare) {
 			continue
 		}
 		if next == nil || isNextStalled && !isStalled || isNextStalled == isStalled &&
-			cmp.Or(cmp.Compare(u.getRank(share), u.getRank(next)), share.deadline.Compare(next.deadline)) < 0 {
+			cmp.Or(u.compareReservedTurn(share, next), cmp.Compare(u.getRank(share), u.getRank(next)),
+				share.waiting.deadline.Compare(next.waiting.deadline)) < 0 {
 			next, isNextStalled = share, isStalled
 		}
 	}
@@ -223,9 +229,9 @@ func (u *Uplink) signalNextWaiter(now time.Time) {
 
 func (u *Uplink) getRank(share *uplinkShare) int64 {
 	switch {
-	case share.isBackground:
+	case !share.waiting.foreground:
 		return share.lastTurn + backgroundShare
-	case !share.deadline.IsZero():
+	case !share.waiting.deadline.IsZero():
 		return u.lastDeadlineTurn
 	}
 	return share.lastTurn

@@ -109,13 +109,13 @@ func (c *Conn) takeBatch() (*batch, time.Duration) {
 	waiting.deadline = c.queue.updateRanks()
 	var next *batch
 	hasBulk := false
-	fill := func(budget int, allowBulk bool) int {
-		next = batchPool.Get().(*batch)
+	fill := func(budget int, allowBulk bool, balance *reservedBalance) int {
+		next, c.queue.uplinkBalance = batchPool.Get().(*batch), balance
 		hasBulk = c.queue.fill(next, min(budget, c.batchSize), allowBulk, c.finishMessageLocked)
 		return next.computeWireSize()
 	}
 	if uplink == nil {
-		fill(c.batchSize, true)
+		fill(c.batchSize, true, nil)
 		return next, 0
 	}
 	now := time.Now()
