@@ -27,8 +27,34 @@ var peerStateNames = map[policy.State]string{
 func (c *coordinator) registerMonitorMethods(mux *link.Mux) {
 	wire.ReadPeerTablePage.Handle(mux, c.readPeerTablePage)
 	wire.ReadHistoryPage.Handle(mux, c.readHistoryPage)
-	handleOnLeader(c, mux, wire.GetShardUsage, (*shardleader.Leader).GetUsage)
+	handleOnLeader(c, mux, wire.GetShardUsage, c.getShardUsage)
+	handleOnLeader(c, mux, wire.GetPeerUsage, c.getPeerUsage)
 	handleOnLeader(c, mux, wire.FindNames, (*shardleader.Leader).FindNames)
+}
+
+//nolint:revive // The order is that of a method expression.
+func (c *coordinator) getShardUsage(leader *shardleader.Leader, ctx context.Context, request *wire.ShardUsageRequest) (*wire.ShardUsage, error) {
+	usage, err := leader.GetUsage(ctx, request)
+	if err == nil {
+		usage.CoordinatorAddress = c.config.AdvertiseAddress
+	}
+	return usage, err
+}
+
+// getPeerUsage answers for several shards, because each has copies on nearly every peer.
+//
+//nolint:revive // The order is that of a method expression.
+func (c *coordinator) getPeerUsage(first *shardleader.Leader, ctx context.Context, request *wire.PeerUsageRequest) (*wire.PeerUsage, error) {
+	sum := shardleader.NewPeerUsageSum(first.PeerTable)
+	var missingShards []uint32
+	for _, shard := range request.SummedShards {
+		if leader := c.getLeader(shard); leader == nil || sum.AddShard(ctx, leader) != nil {
+			missingShards = append(missingShards, shard)
+		}
+	}
+	usage := sum.Encode()
+	usage.MissingShards = missingShards
+	return usage, nil
 }
 
 func (c *coordinator) readPeerTablePage(_ context.Context, request *wire.PeerTablePageRequest) (*wire.PeerTablePage, error) {
@@ -42,7 +68,7 @@ func (c *coordinator) readPeerTablePage(_ context.Context, request *wire.PeerTab
 	page := &wire.PeerTablePage{HasMore: true}
 	for page.HasMore && len(page.Rows) < peerTablePageRows {
 		current.Read(func(table *peertable.Table) {
-			peers := table.Peers[min(int(request.StartIndex)+len(page.Rows), len(table.Peers)):]
+			peers := table.Peers[min(int64(request.StartIndex)+int64(len(page.Rows)), int64(len(table.Peers))):]
 			page.HasMore, page.PolicyMs = len(peers) > peerTableRowsPerLock, table.Now.Milliseconds()
 			for _, peer := range peers[:min(len(peers), peerTableRowsPerLock)] {
 				page.Rows = append(page.Rows, &wire.PeerTableRow{

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// MonitoringTask is the key of the tasks that read the cluster's state. The key of a shard's tasks is its index.
-	MonitoringTask = 1 << 32
-	// MonitoringDelegationTimeout leaves a scrape the time to ask the shards itself.
-	MonitoringDelegationTimeout = time.Second
+	// monitoringTask is the key of the tasks that read the cluster's state. The key of a shard's tasks is its index.
+	monitoringTask = 1 << 32
+	// monitoringDelegationTimeout leaves a scrape the time to ask the shards itself.
+	monitoringDelegationTimeout = time.Second
 	// failedOwnerTimeout is how long a gateway gets no tasks after it has failed one.
 	failedOwnerTimeout = 10 * time.Second
 )
@@ -39,4 +39,15 @@ func (g *Gateway) DelegateTask(ctx context.Context, key uint64, timeout time.Dur
 		return err == nil
 	}
 	return false
+}
+
+// ListMonitoringOwners returns the gateways that precede this one as owners of the tasks that read the cluster's state.
+func (g *Gateway) ListMonitoringOwners() (owners []link.Caller) {
+	for _, address := range wire.RankGateways(monitoringTask, g.cluster.GetDirectory().ListAwaitedGateways()) {
+		if address == g.address {
+			break
+		}
+		owners = append(owners, g.getGateway(address))
+	}
+	return owners
 }

@@ -57,6 +57,7 @@ type maintenance struct {
 	// plannedTime is when repairs were last planned.
 	plannedTime time.Time
 	totals      totals
+	usage       usageTotals
 }
 
 // watchChanges loads the volumes and peers, and subscribes to their changes until run returns.
@@ -174,11 +175,13 @@ func (m *maintenance) assessVolume(population *policy.Population, state *volumeS
 		m.placer.trackUploads(volume.ID, volume.Pending)
 	}
 	m.totals.add(state, -1)
+	previous := assessment{state.assessed, state.reachable}
 	state.assessed = volume
 	state.reachable = countComputers(volume, m.index.getAssessedPeer, classServing)
 	state.counted = countCopies(volume, m.index.getAssessedClass, classCounted)
 	state.excess = m.listExcess(volume)
 	m.totals.add(state, 1)
+	m.usage.replaceAssessment(m.index, previous, assessment{volume, state.reachable})
 
 	// An initial copy that is on its way to an online holder makes repair unnecessary, unless it is slow or waits for a slow one.
 	expected := computeComputerCoverage(volume, m.index.getAssessedPeer, classExpected, func(holder *catalog.Holder) seqset.Set {

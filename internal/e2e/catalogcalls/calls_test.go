@@ -141,7 +141,7 @@ func checkOperations(c *clustertest.Cluster) {
 
 // checkScrapes waits for scrapes in which no gateway is so slow that the others ask the shards themselves.
 func checkScrapes(c *clustertest.Cluster) {
-	const scrapeCount, maxRoundCount = 4 * gatewayCount, 4 + 3
+	const scrapeCount, maxRoundCount = 4 * gatewayCount, 2
 	c.WaitUntil(func() error {
 		var scrapes errgroup.Group
 		counts, _ := measureCalls(c, func() {
@@ -158,7 +158,7 @@ func checkScrapes(c *clustertest.Cluster) {
 			}
 			_ = scrapes.Wait()
 		})
-		if counts["GetShardStatus"] > maxRoundCount*shardCount || counts["GetShardUsage"] != shardCount {
+		if counts["GetShardStatus"] > maxRoundCount*shardCount || counts["GetShardUsage"] != shardCount || counts["GetPeerUsage"] != 1 {
 			return fmt.Errorf("%d scrapes made the calls %v; expected at most %d for each shard's status, and one for its usage", scrapeCount, counts, maxRoundCount)
 		}
 		c.T.Logf("%d scrapes: %v", scrapeCount, counts)

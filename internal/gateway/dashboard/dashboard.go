@@ -30,7 +30,10 @@ const (
 	costFactor  = 20
 	// A snapshot lasts at most snapshotAgePerPeer for each peer, so that one from a partition does not outlive it.
 	snapshotAgePerPeer = 200 * time.Microsecond
-	tickInterval       = time.Second
+	// A complete snapshot serves scrapes for metricsAgePerPeer for each peer, so that a round of scrapes takes one load.
+	metricsAgePerPeer = time.Millisecond
+	maxMetricsAge     = 30 * time.Second
+	tickInterval      = time.Second
 )
 
 var errNoDirectory = errors.New("this gateway has not reached a coordinator yet")
@@ -47,8 +50,8 @@ type Config struct {
 	Cluster Cluster
 	// GetGateway and GetCoordinator return a caller for the server with a link address.
 	GetGateway, GetCoordinator func(address string) link.Caller
-	// Delegate, which may be nil, passes the gateway that loads the metrics for all to call. It reports whether that succeeded.
-	Delegate func(ctx context.Context, call func(context.Context, link.Caller) error) bool
+	// ListLoaders, which may be nil, returns the gateways that precede this one in the order in which they load the metrics for all.
+	ListLoaders func() []link.Caller
 	// GetReadTotals returns this gateway's counts since its start, and GetState a new status without counts.
 	GetReadTotals func() *wire.ReadTotals
 	GetState      func() *wire.GatewayStatus
@@ -69,7 +72,7 @@ type Dashboard struct {
 	readLog    readLog
 	peerReads  cache[*peerReads]
 	catalogLog cache[client.CatalogLog]
-	// metricsSnapshot lacks the reads of peers, whose cost at each scrape would be gateways times peers.
+	// metricsSnapshot lacks the volumes at risk, and the reads of peers, whose cost would be gateways times peers.
 	metricsSnapshot cache[*snapshot]
 }
 
@@ -85,6 +88,7 @@ func New(config Config) *Dashboard {
 	d.readLog.samples = []readSample{{time: time.Now()}}
 	getMaxAge := func(s *snapshot) time.Duration { return time.Duration(len(s.peers)) * snapshotAgePerPeer }
 	d.snapshot.getMaxAge, d.metricsSnapshot.getMaxAge = getMaxAge, getMaxAge
+	d.metricsSnapshot.getMinAge = (*snapshot).getMetricsLifetime
 	d.snapshot.load = func(ctx context.Context, _ *snapshot) (*snapshot, error) { return d.loadSnapshot(ctx, true) }
 	d.metricsSnapshot.load = func(ctx context.Context, _ *snapshot) (*snapshot, error) { return d.loadSnapshot(ctx, false) }
 	if err := d.samples.loadFile(config.SamplesPath); err != nil {

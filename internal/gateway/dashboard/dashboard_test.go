@@ -119,7 +119,7 @@ func checkOnlineSeries(t *testing.T, c *mockCluster, axis Axis, series map[strin
 func TestPeerSearchSortAndPaging(t *testing.T) {
 	c := newMockCluster(t, 2500)
 	c.rows[2400].State, c.directory.RevokedPeerIds = "departed", []uint64{3}
-	c.shards[0].StoredBytes[9], c.shards[1].StoredBytes[9], c.shards[1].StoredBytes[5] = 30, 40, 60
+	c.peerTotals[0].StoredBytes[9], c.peerTotals[1].StoredBytes[9], c.peerTotals[1].StoredBytes[5] = 30, 40, 60
 	c.reads = &wire.PeerReads{PeerIds: []uint64{6, 99999}, ReadCounts: []int64{4, 1}, ReadBytes: []int64{400, 1}}
 	for query, expected := range map[string]struct {
 		matchCount int
@@ -137,7 +137,7 @@ func TestPeerSearchSortAndPaging(t *testing.T) {
 func TestOverviewCapacityAndFailures(t *testing.T) {
 	c := newMockCluster(t, 4)
 	c.rows[3].State = "expired"
-	c.shards[0].StoredBytes = map[uint64]int64{1: 1200, 2: 400, 4: 500}
+	c.peerTotals[0].StoredBytes = map[uint64]int64{1: 1200, 2: 400, 4: 500}
 	c.shards[0].Status.FilesByReachableCopies, c.shards[1].Status.FilesByReachableCopies = []int64{1, 0, 2, 4}, []int64{0, 8}
 	c.shards[0].Status.FilesByCountedCopies, c.shards[1].Status.FilesByCountedCopies = []int64{4: 2, 5: 5}, []int64{3: 1, 8: 7}
 	for day, sealedBytes := range []int64{195, 200} {
@@ -208,7 +208,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 	c := newMockCluster(b, 30_000)
 	c.generateHistory(b, rand.New(rand.NewPCG(1, 2)), 56*24*60, 125, nil)
 	for _, row := range c.rows {
-		c.shards[0].StoredBytes[row.PeerId], c.shards[1].StoredBytes[row.PeerId] = int64(row.PeerId%977), 1
+		c.peerTotals[0].StoredBytes[row.PeerId], c.peerTotals[1].StoredBytes[row.PeerId] = int64(row.PeerId%977), 1
 	}
 	measure := func(name, path string, prepare func()) {
 		b.Run(name, func(b *testing.B) {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,7 +34,10 @@ type mockCluster struct {
 	endSecond    int64
 	version      uint64
 	// shards has a nil element for a shard that is down.
-	shards            []*wire.ShardUsage
+	shards     []*wire.ShardUsage
+	peerTotals [2]struct{ StoredBytes, FilesAtRisk, UnreachableFiles map[uint64]int64 }
+	// movedShards have changed their leader since GetShardUsage.
+	movedShards       []uint32
 	reads             *wire.PeerReads
 	isCoordinatorDown bool
 
@@ -61,7 +65,8 @@ func newMockCluster(t testing.TB, peerCount int) *mockCluster {
 	}}
 	c.directory.Settings.ShardCount = 2
 	for shard := range uint64(2) {
-		c.shards = append(c.shards, &wire.ShardUsage{Incarnation: shard + 1, Status: &wire.ShardStatus{ChurnGroupsAccepting: 3}, StoredBytes: map[uint64]int64{}})
+		c.shards = append(c.shards, &wire.ShardUsage{Incarnation: shard + 1, Status: &wire.ShardStatus{ChurnGroupsAccepting: 3}})
+		c.peerTotals[shard].StoredBytes = map[uint64]int64{}
 	}
 	for index := range peerCount {
 		zone, network := int32(index%24-11)*60, fmt.Sprint("isp-", index/24%200)
@@ -85,7 +90,7 @@ func newMockCluster(t testing.TB, peerCount int) *mockCluster {
 func (c *mockCluster) registerHandlers() {
 	const pageLength = 1000
 	wire.ReadPeerTablePage.Handle(c.mux, func(_ context.Context, request *wire.PeerTablePageRequest) (*wire.PeerTablePage, error) {
-		rows := c.rows[request.StartIndex:]
+		rows := c.rows[min(int(request.StartIndex), len(c.rows)):]
 		return &wire.PeerTablePage{Rows: rows[:min(len(rows), pageLength)], HasMore: len(rows) > pageLength, PolicyMs: 1000 * c.endSecond}, nil
 	})
 	wire.ReadHistoryPage.Handle(c.mux, func(_ context.Context, request *wire.HistoryPageRequest) (*wire.HistoryPage, error) {
@@ -102,6 +107,21 @@ func (c *mockCluster) registerHandlers() {
 			return nil, link.Errorf(link.CodeUnavailable, "shard is down")
 		}
 		return c.shards[request.Shard], nil
+	})
+	wire.GetPeerUsage.Handle(c.mux, func(_ context.Context, request *wire.PeerUsageRequest) (*wire.PeerUsage, error) {
+		usage := &wire.PeerUsage{MissingShards: c.movedShards}
+		for _, row := range c.rows {
+			var storedBytes, filesAtRisk, unreachableFiles int64
+			for _, shard := range request.SummedShards {
+				if totals := c.peerTotals[shard]; !slices.Contains(c.movedShards, shard) {
+					storedBytes, filesAtRisk = storedBytes+totals.StoredBytes[row.PeerId], filesAtRisk+totals.FilesAtRisk[row.PeerId]
+					unreachableFiles += totals.UnreachableFiles[row.PeerId]
+				}
+			}
+			usage.PeerIds, usage.StoredBytes = append(usage.PeerIds, row.PeerId), append(usage.StoredBytes, storedBytes)
+			usage.FilesAtRisk, usage.UnreachableFiles = append(usage.FilesAtRisk, filesAtRisk), append(usage.UnreachableFiles, unreachableFiles)
+		}
+		return usage, nil
 	})
 	wire.GetPeerReads.Handle(c.mux, func(context.Context, *wire.Empty) (*wire.PeerReads, error) { return c.reads, nil })
 }

@@ -8,7 +8,7 @@ func TestLeavingPeersAddNoCapacity(t *testing.T) {
 	for index, state := range []string{"departed", "departed", "online"} {
 		c.rows[index].State, c.rows[index].Spec.IsLeaving = state, true
 	}
-	c.shards[0].StoredBytes[c.rows[1].PeerId] = 10
+	c.peerTotals[0].StoredBytes[c.rows[1].PeerId] = 10
 	overview := fetchJSON[Overview](t, c, "overview")
 	states, capacity := overview.PeersByState, overview.Capacity
 	if states["left"] != 1 || states["departed"] != 1 || states["online"] != 2 || capacity.QuotaBytes != 1000 || capacity.FreeBytes != 900 || capacity.StoredBytes != 10 {

@@ -1,9 +1,9 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,9 +12,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// scrapeTimeout is short so that a gateway's own metrics stay available while coordinators are down. It exceeds
-// callTimeout and the timeout of Config.Delegate, so that one silent server does not hide every figure.
-const scrapeTimeout = callTimeout + 1500*time.Millisecond
+const (
+	// scrapeTimeout is short so that a gateway's own metrics stay available while coordinators are down. It exceeds
+	// callTimeout and loaderHedgeDelay, so that one silent server does not hide every figure.
+	scrapeTimeout = callTimeout + 1500*time.Millisecond
+	// loaderHedgeDelay is the time after which a scrape also asks the next gateway for the overview.
+	loaderHedgeDelay = time.Second
+)
 
 // Describe implements prometheus.Collector. It sends nothing: describing by collecting would query the coordinators.
 func (*Dashboard) Describe(chan<- *prometheus.Desc) {}
@@ -33,8 +37,8 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
-	overview, err := d.getSharedOverview(ctx)
-	if err != nil {
+	overview := d.getSharedOverview(ctx)
+	if overview == nil {
 		return
 	}
 	for state, count := range overview.PeersByState {
@@ -53,20 +57,53 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-// getSharedOverview prefers the overview that one gateway loads for all, because a load reads every shard and the whole peer table.
-func (d *Dashboard) getSharedOverview(ctx context.Context) (*Overview, error) {
-	overview := &Overview{}
-	if d.config.Delegate != nil && d.config.Delegate(ctx, func(ctx context.Context, owner link.Caller) error {
-		_, payload, err := wire.GetOverview.CallWithPayload(ctx, owner, &wire.Empty{}, nil)
-		return cmp.Or(err, json.Unmarshal(payload, overview))
-	}) {
-		return overview, nil
+// getSharedOverview returns the overview of the first gateway that answers, because a load reads every shard and the whole peer table.
+// All gateways ask in one order, and each itself last. So however many there are, a silent server causes only a few more loads.
+// It returns nil if none answers.
+func (d *Dashboard) getSharedOverview(ctx context.Context) *Overview {
+	var loaders []link.Caller
+	if d.config.ListLoaders != nil {
+		loaders = d.config.ListLoaders()
 	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	overviews := make(chan *Overview, len(loaders)+1)
+	for index, pendingCount := 0, 0; ctx.Err() == nil && (index <= len(loaders) || pendingCount > 0); index++ {
+		if index < len(loaders) {
+			calls.Go(func() { overviews <- fetchOverview(ctx, loaders[index]) })
+			pendingCount++
+		} else if index == len(loaders) {
+			calls.Go(func() { overviews <- d.getOwnOverview(ctx) })
+			pendingCount++
+		}
+		select {
+		case overview := <-overviews:
+			if pendingCount--; overview != nil {
+				return overview
+			}
+		case <-time.After(loaderHedgeDelay):
+		}
+	}
+	return nil
+}
+
+// fetchOverview returns nil after any failure, and so does getOwnOverview.
+func fetchOverview(ctx context.Context, loader link.Caller) *Overview {
+	overview := &Overview{}
+	if _, payload, err := wire.GetOverview.CallWithPayload(ctx, loader, &wire.Empty{}, nil); err != nil || json.Unmarshal(payload, overview) != nil {
+		return nil
+	}
+	return overview
+}
+
+func (d *Dashboard) getOwnOverview(ctx context.Context) *Overview {
 	current, err := d.metricsSnapshot.getValue(ctx)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	return &current.overview, nil
+	return &current.overview
 }
 
 // ServeOverview serves wire.GetOverview.

@@ -95,7 +95,7 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 	o.FileCount, o.FileBytes, o.OverLimitFiles, o.ActiveTransfers = total.FileCount, total.FileBytes, total.OverLimitFiles, total.ActiveTransfers
 	o.FilesByReachableCopies, o.FilesAtRisk = o.summarizeHistogram(total.FilesByReachableCopies, o.UrgentFloor)
 	o.FilesByCountedCopies, o.LowCopyFiles = o.summarizeHistogram(total.FilesByCountedCopies, int(o.Target)/2+1)
-	s.volumesAtRisk, s.volunteers = wire.SelectVolumesAtRisk(risks), s.listVolunteers(shards)
+	s.volumesAtRisk, s.volunteers = wire.SelectVolumesAtRisk(risks), s.listVolunteers()
 	s.describeRisks(s.volumesAtRisk)
 	o.UplinkBytesPerSecond = s.sumUplinks()
 	s.summarizePeers()

@@ -88,8 +88,8 @@ func TestReadLogKeepsOneHour(t *testing.T) {
 func TestRisksNameFilesAndRankVolunteers(t *testing.T) {
 	c := newMockCluster(t, 4)
 	c.rows[1].State, c.rows[2].State, c.directory.RevokedPeerIds = "departed", "expired", []uint64{4}
-	c.shards[0].FilesAtRisk, c.shards[1].FilesAtRisk = map[uint64]int64{1: 9, 2: 5, 4: 9}, map[uint64]int64{2: 2, 3: 1}
-	c.shards[1].UnreachableFiles = map[uint64]int64{3: 1}
+	c.peerTotals[0].FilesAtRisk, c.peerTotals[1].FilesAtRisk = map[uint64]int64{1: 9, 2: 5, 4: 9}, map[uint64]int64{2: 2, 3: 1}
+	c.peerTotals[1].UnreachableFiles = map[uint64]int64{3: 1}
 	c.shards[0].VolumesAtRisk = []*wire.VolumeAtRisk{{ReachableCopies: 1, Files: []*wire.FileAtRisk{{FileId: []byte{1}, PeerIds: []uint64{1, 2, 4}}}}}
 	wire.FindNames.Handle(c.mux, func(_ context.Context, request *wire.FindNamesRequest) (*wire.FindNamesResponse, error) {
 		return []*wire.FindNamesResponse{

@@ -56,16 +56,11 @@ type Volunteer struct {
 func (p *Peer) canReturn() bool { return p != nil && p.State != "online" && p.State != "revoked" }
 
 // listVolunteers puts the holders of unreachable files first.
-func (s *snapshot) listVolunteers(shards []*wire.ShardUsage) []Volunteer {
+func (s *snapshot) listVolunteers() []Volunteer {
 	volunteers := []Volunteer{}
 	for _, peer := range s.peers {
-		volunteer := Volunteer{Peer: peer}
-		for _, shard := range shards {
-			volunteer.FilesAtRisk += shard.GetFilesAtRisk()[peer.id]
-			volunteer.UnreachableFiles += shard.GetUnreachableFiles()[peer.id]
-		}
-		if volunteer.FilesAtRisk > 0 && peer.canReturn() {
-			volunteers = append(volunteers, volunteer)
+		if peer.filesAtRisk > 0 && peer.canReturn() {
+			volunteers = append(volunteers, Volunteer{Peer: peer, FilesAtRisk: peer.filesAtRisk, UnreachableFiles: peer.unreachableFiles})
 		}
 	}
 	slices.SortStableFunc(volunteers, func(a, b Volunteer) int {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -44,8 +45,9 @@ type Peer struct {
 	LacksShards   bool `json:"lacks_shards,omitempty"`
 	LacksGateways bool `json:"lacks_gateways,omitempty"`
 
-	id        uint64
-	isLeaving bool
+	id                            uint64
+	isLeaving                     bool
+	filesAtRisk, unreachableFiles int64
 	// searchText is the lower-case text that a search matches.
 	searchText string
 }
@@ -64,7 +66,7 @@ type snapshot struct {
 	orders sync.Map
 }
 
-func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snapshot, error) {
+func (d *Dashboard) loadSnapshot(ctx context.Context, isForPage bool) (*snapshot, error) {
 	directory := d.config.Cluster.GetDirectory()
 	if directory == nil {
 		return nil, errNoDirectory
@@ -72,16 +74,21 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 	var group sync.WaitGroup
 	var shards []*wire.ShardUsage
 	var shardErrors []error
-	group.Go(func() { shards, shardErrors = d.fetchShards(ctx, directory, false) })
+	var peerUsages []*wire.PeerUsage
+	group.Go(func() {
+		shards, shardErrors = d.fetchShards(ctx, directory, !isForPage)
+		peerUsages = d.fetchPeerUsages(ctx, shards, shardErrors)
+	})
 	reads, readsErr := &peerReads{}, error(nil)
-	if includesReads {
+	if isForPage {
 		group.Go(func() { reads, readsErr = d.peerReads.getValue(ctx) })
 	}
 	coordinators := directory.ListCoordinators()
 	coordinatorErrors := make([]error, len(coordinators))
 	for index, address := range coordinators {
 		group.Go(func() {
-			_, coordinatorErrors[index] = call(ctx, wire.ReadPeerTablePage, d.config.GetCoordinator(address), &wire.PeerTablePageRequest{})
+			emptyPage := &wire.PeerTablePageRequest{StartIndex: math.MaxInt32}
+			_, coordinatorErrors[index] = call(ctx, wire.ReadPeerTablePage, d.config.GetCoordinator(address), emptyPage)
 		})
 	}
 	s := &snapshot{}
@@ -110,9 +117,16 @@ func (d *Dashboard) loadSnapshot(ctx context.Context, includesReads bool) (*snap
 	}
 	s.shards, s.overview.MissingGateways = shards, reads.missingGateways
 	s.overview.CoordinatorCount, s.overview.MissingCoordinatorCount = len(coordinators), len(s.overview.MissingCoordinators)
-	s.addLoad(shards, reads)
+	s.addLoad(peerUsages, reads)
 	s.summarize(directory, shards, d.samples.listSamples())
 	return s, nil
+}
+
+func (s *snapshot) getMetricsLifetime() time.Duration {
+	if len(s.overview.MissingShards) > 0 {
+		return 0
+	}
+	return min(time.Duration(len(s.peers))*metricsAgePerPeer, maxMetricsAge)
 }
 
 func (s *snapshot) readPeerTable(ctx context.Context, coordinator link.Caller) error {
@@ -152,12 +166,14 @@ func convertRow(row *wire.PeerTableRow) *Peer {
 
 func formatID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-// addLoad adds the stored bytes and reads to the peers, which shows those that have left. Elements of shards that did not answer are nil.
-func (s *snapshot) addLoad(shards []*wire.ShardUsage, reads *peerReads) {
-	for _, shard := range shards {
-		for peerID, storedBytes := range shard.GetStoredBytes() {
+// addLoad adds the stored bytes and reads to the peers, which shows those that have left.
+func (s *snapshot) addLoad(usages []*wire.PeerUsage, reads *peerReads) {
+	for _, usage := range usages {
+		for index, peerID := range usage.PeerIds {
 			if peer := s.peersByID[peerID]; peer != nil {
-				peer.StoredBytes += storedBytes
+				peer.StoredBytes += usage.StoredBytes[index]
+				peer.filesAtRisk += usage.FilesAtRisk[index]
+				peer.unreachableFiles += usage.UnreachableFiles[index]
 			}
 		}
 	}

@@ -80,9 +80,7 @@ func (d *daemon) newDashboard(files *gateway.Gateway, tlsConfig *tls.Config) *da
 	return dashboard.New(dashboard.Config{
 		Cluster: d.cluster, GetGateway: d.getGateway, GetCoordinator: func(address string) link.Caller { return d.pool.Get(address) },
 		Keyring: d.keyring, GetReadTotals: files.GetReadTotals, GetState: getState,
-		Delegate: func(ctx context.Context, call func(context.Context, link.Caller) error) bool {
-			return files.DelegateTask(ctx, gateway.MonitoringTask, gateway.MonitoringDelegationTimeout, call)
-		},
+		ListLoaders: files.ListMonitoringOwners,
 		SamplesPath: filepath.Join(d.config.DataDirectory, "samples.json"), Logger: d.config.Logger,
 	})
 }

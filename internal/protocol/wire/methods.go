@@ -98,10 +98,12 @@ var (
 )
 
 // Methods for monitoring. Any coordinator serves the pages, a gateway GetPeerReads and GetGatewayStatus, and a shard's leader the rest.
+// ID 192 was a GetShardUsage with each peer's totals, whose callers would take their absence for zeros.
 var (
 	ReadPeerTablePage = link.Method[PeerTablePageRequest, PeerTablePage]{ID: 190, Name: "ReadPeerTablePage"}
 	ReadHistoryPage   = link.Method[HistoryPageRequest, HistoryPage]{ID: 191, Name: "ReadHistoryPage"}
-	GetShardUsage     = link.Method[ShardUsageRequest, ShardUsage]{ID: 192, Name: "GetShardUsage"}
+	GetShardUsage     = link.Method[ShardUsageRequest, ShardUsage]{ID: 820, Name: "GetShardUsage"}
+	GetPeerUsage      = link.Method[PeerUsageRequest, PeerUsage]{ID: 821, Name: "GetPeerUsage"}
 	GetPeerReads      = link.Method[Empty, PeerReads]{ID: 193, Name: "GetPeerReads"}
 	GetGatewayStatus  = link.Method[Empty, GatewayStatus]{ID: 194, Name: "GetGatewayStatus"}
 	FindNames         = link.Method[FindNamesRequest, FindNamesResponse]{ID: 195, Name: "FindNames"}

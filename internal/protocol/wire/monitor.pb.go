@@ -341,7 +341,7 @@ func (x *HistoryPage) GetLastObservationMs() int64 {
 type ShardUsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// True leaves out stored_bytes and volumes_at_risk, which take a pass over the volumes.
+	// True leaves out volumes_at_risk, which takes reads from the disk.
 	TotalsOnly    bool `protobuf:"varint,2,opt,name=totals_only,json=totalsOnly,proto3" json:"totals_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -391,6 +391,7 @@ func (x *ShardUsageRequest) GetTotalsOnly() bool {
 	return false
 }
 
+// ShardUsage has a size that depends on neither volumes nor peers.
 type ShardUsage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Status   *ShardStatus           `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -399,17 +400,14 @@ type ShardUsage struct {
 	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Bytes of the copies whose holder's departure left their file with fewer than target reachable copies.
 	DepartedBytes int64 `protobuf:"varint,4,opt,name=departed_bytes,json=departedBytes,proto3" json:"departed_bytes,omitempty"`
-	// Encrypted bytes of live files by peer ID.
-	StoredBytes map[uint64]int64 `protobuf:"bytes,5,rep,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The volumes with the fewest reachable copies, among those with files below floor.
 	VolumesAtRisk []*VolumeAtRisk `protobuf:"bytes,6,rep,name=volumes_at_risk,json=volumesAtRisk,proto3" json:"volumes_at_risk,omitempty"`
-	// By peer ID, the peer's files that are below floor, and those of them without a reachable copy.
-	FilesAtRisk      map[uint64]int64 `protobuf:"bytes,7,rep,name=files_at_risk,json=filesAtRisk,proto3" json:"files_at_risk,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	UnreachableFiles map[uint64]int64 `protobuf:"bytes,8,rep,name=unreachable_files,json=unreachableFiles,proto3" json:"unreachable_files,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The unreachable files of which no peer has an intact copy on record.
-	LostFiles     int64 `protobuf:"varint,9,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostFiles int64 `protobuf:"varint,9,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
+	// The leader's coordinator.
+	CoordinatorAddress string `protobuf:"bytes,10,opt,name=coordinator_address,json=coordinatorAddress,proto3" json:"coordinator_address,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -470,30 +468,9 @@ func (x *ShardUsage) GetDepartedBytes() int64 {
 	return 0
 }
 
-func (x *ShardUsage) GetStoredBytes() map[uint64]int64 {
-	if x != nil {
-		return x.StoredBytes
-	}
-	return nil
-}
-
 func (x *ShardUsage) GetVolumesAtRisk() []*VolumeAtRisk {
 	if x != nil {
 		return x.VolumesAtRisk
-	}
-	return nil
-}
-
-func (x *ShardUsage) GetFilesAtRisk() map[uint64]int64 {
-	if x != nil {
-		return x.FilesAtRisk
-	}
-	return nil
-}
-
-func (x *ShardUsage) GetUnreachableFiles() map[uint64]int64 {
-	if x != nil {
-		return x.UnreachableFiles
 	}
 	return nil
 }
@@ -503,6 +480,192 @@ func (x *ShardUsage) GetLostFiles() int64 {
 		return x.LostFiles
 	}
 	return 0
+}
+
+func (x *ShardUsage) GetCoordinatorAddress() string {
+	if x != nil {
+		return x.CoordinatorAddress
+	}
+	return ""
+}
+
+// PeerUsageRequest sums the peers' totals over shards that one coordinator leads.
+type PeerUsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call goes to this shard's leader.
+	Shard         uint32   `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	SummedShards  []uint32 `protobuf:"varint,2,rep,packed,name=summed_shards,json=summedShards,proto3" json:"summed_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerUsageRequest) Reset() {
+	*x = PeerUsageRequest{}
+	mi := &file_wire_monitor_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerUsageRequest) ProtoMessage() {}
+
+func (x *PeerUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerUsageRequest.ProtoReflect.Descriptor instead.
+func (*PeerUsageRequest) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PeerUsageRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PeerUsageRequest) GetSummedShards() []uint32 {
+	if x != nil {
+		return x.SummedShards
+	}
+	return nil
+}
+
+// PeerUsage has one element of each of the first four lists for each peer that has a copy.
+type PeerUsage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	PeerIds []uint64               `protobuf:"fixed64,1,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	// Encrypted bytes of live files.
+	StoredBytes []int64 `protobuf:"varint,2,rep,packed,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The peer's files that are below the urgent floor, and those of them without a reachable copy.
+	FilesAtRisk      []int64 `protobuf:"varint,3,rep,packed,name=files_at_risk,json=filesAtRisk,proto3" json:"files_at_risk,omitempty"`
+	UnreachableFiles []int64 `protobuf:"varint,4,rep,packed,name=unreachable_files,json=unreachableFiles,proto3" json:"unreachable_files,omitempty"`
+	// Those of summed_shards that the coordinator does not lead, and that the sums omit.
+	MissingShards []uint32 `protobuf:"varint,5,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerUsage) Reset() {
+	*x = PeerUsage{}
+	mi := &file_wire_monitor_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerUsage) ProtoMessage() {}
+
+func (x *PeerUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerUsage.ProtoReflect.Descriptor instead.
+func (*PeerUsage) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PeerUsage) GetPeerIds() []uint64 {
+	if x != nil {
+		return x.PeerIds
+	}
+	return nil
+}
+
+func (x *PeerUsage) GetStoredBytes() []int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return nil
+}
+
+func (x *PeerUsage) GetFilesAtRisk() []int64 {
+	if x != nil {
+		return x.FilesAtRisk
+	}
+	return nil
+}
+
+func (x *PeerUsage) GetUnreachableFiles() []int64 {
+	if x != nil {
+		return x.UnreachableFiles
+	}
+	return nil
+}
+
+func (x *PeerUsage) GetMissingShards() []uint32 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return nil
+}
+
+type ShardStatusesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True accepts the statuses of an earlier call, if the cluster is large.
+	IsScrape      bool `protobuf:"varint,1,opt,name=is_scrape,json=isScrape,proto3" json:"is_scrape,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardStatusesRequest) Reset() {
+	*x = ShardStatusesRequest{}
+	mi := &file_wire_monitor_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatusesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatusesRequest) ProtoMessage() {}
+
+func (x *ShardStatusesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_monitor_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatusesRequest.ProtoReflect.Descriptor instead.
+func (*ShardStatusesRequest) Descriptor() ([]byte, []int) {
+	return file_wire_monitor_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShardStatusesRequest) GetIsScrape() bool {
+	if x != nil {
+		return x.IsScrape
+	}
+	return false
 }
 
 type VolumeAtRisk struct {
@@ -520,7 +683,7 @@ type VolumeAtRisk struct {
 
 func (x *VolumeAtRisk) Reset() {
 	*x = VolumeAtRisk{}
-	mi := &file_wire_monitor_proto_msgTypes[7]
+	mi := &file_wire_monitor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +695,7 @@ func (x *VolumeAtRisk) String() string {
 func (*VolumeAtRisk) ProtoMessage() {}
 
 func (x *VolumeAtRisk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[7]
+	mi := &file_wire_monitor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +708,7 @@ func (x *VolumeAtRisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeAtRisk.ProtoReflect.Descriptor instead.
 func (*VolumeAtRisk) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{7}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VolumeAtRisk) GetVolumeId() uint64 {
@@ -593,7 +756,7 @@ type FileAtRisk struct {
 
 func (x *FileAtRisk) Reset() {
 	*x = FileAtRisk{}
-	mi := &file_wire_monitor_proto_msgTypes[8]
+	mi := &file_wire_monitor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +768,7 @@ func (x *FileAtRisk) String() string {
 func (*FileAtRisk) ProtoMessage() {}
 
 func (x *FileAtRisk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[8]
+	mi := &file_wire_monitor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +781,7 @@ func (x *FileAtRisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAtRisk.ProtoReflect.Descriptor instead.
 func (*FileAtRisk) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{8}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FileAtRisk) GetFileId() []byte {
@@ -648,7 +811,7 @@ type FindNamesRequest struct {
 
 func (x *FindNamesRequest) Reset() {
 	*x = FindNamesRequest{}
-	mi := &file_wire_monitor_proto_msgTypes[9]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +823,7 @@ func (x *FindNamesRequest) String() string {
 func (*FindNamesRequest) ProtoMessage() {}
 
 func (x *FindNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[9]
+	mi := &file_wire_monitor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +836,7 @@ func (x *FindNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNamesRequest.ProtoReflect.Descriptor instead.
 func (*FindNamesRequest) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{9}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindNamesRequest) GetShard() uint32 {
@@ -711,7 +874,7 @@ type FindNamesResponse struct {
 
 func (x *FindNamesResponse) Reset() {
 	*x = FindNamesResponse{}
-	mi := &file_wire_monitor_proto_msgTypes[10]
+	mi := &file_wire_monitor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +886,7 @@ func (x *FindNamesResponse) String() string {
 func (*FindNamesResponse) ProtoMessage() {}
 
 func (x *FindNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[10]
+	mi := &file_wire_monitor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +899,7 @@ func (x *FindNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNamesResponse.ProtoReflect.Descriptor instead.
 func (*FindNamesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{10}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FindNamesResponse) GetFiles() map[uint32]*FoundNames {
@@ -771,7 +934,7 @@ type FoundNames struct {
 
 func (x *FoundNames) Reset() {
 	*x = FoundNames{}
-	mi := &file_wire_monitor_proto_msgTypes[11]
+	mi := &file_wire_monitor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +946,7 @@ func (x *FoundNames) String() string {
 func (*FoundNames) ProtoMessage() {}
 
 func (x *FoundNames) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[11]
+	mi := &file_wire_monitor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +959,7 @@ func (x *FoundNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundNames.ProtoReflect.Descriptor instead.
 func (*FoundNames) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{11}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FoundNames) GetNames() []string {
@@ -825,7 +988,7 @@ type PeerReads struct {
 
 func (x *PeerReads) Reset() {
 	*x = PeerReads{}
-	mi := &file_wire_monitor_proto_msgTypes[12]
+	mi := &file_wire_monitor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1000,7 @@ func (x *PeerReads) String() string {
 func (*PeerReads) ProtoMessage() {}
 
 func (x *PeerReads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[12]
+	mi := &file_wire_monitor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1013,7 @@ func (x *PeerReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerReads.ProtoReflect.Descriptor instead.
 func (*PeerReads) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{12}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerReads) GetPeerIds() []uint64 {
@@ -892,7 +1055,7 @@ type ReadTotals struct {
 
 func (x *ReadTotals) Reset() {
 	*x = ReadTotals{}
-	mi := &file_wire_monitor_proto_msgTypes[13]
+	mi := &file_wire_monitor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1067,7 @@ func (x *ReadTotals) String() string {
 func (*ReadTotals) ProtoMessage() {}
 
 func (x *ReadTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[13]
+	mi := &file_wire_monitor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1080,7 @@ func (x *ReadTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTotals.ProtoReflect.Descriptor instead.
 func (*ReadTotals) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{13}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadTotals) GetLatencyCounts() []int64 {
@@ -984,7 +1147,7 @@ type GatewayStatus struct {
 
 func (x *GatewayStatus) Reset() {
 	*x = GatewayStatus{}
-	mi := &file_wire_monitor_proto_msgTypes[14]
+	mi := &file_wire_monitor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1159,7 @@ func (x *GatewayStatus) String() string {
 func (*GatewayStatus) ProtoMessage() {}
 
 func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_monitor_proto_msgTypes[14]
+	mi := &file_wire_monitor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1172,7 @@ func (x *GatewayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayStatus.ProtoReflect.Descriptor instead.
 func (*GatewayStatus) Descriptor() ([]byte, []int) {
-	return file_wire_monitor_proto_rawDescGZIP(), []int{14}
+	return file_wire_monitor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GatewayStatus) GetRecent() *ReadTotals {
@@ -1099,28 +1262,29 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\x11ShardUsageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtotals_only\x18\x02 \x01(\bR\n" +
-	"totalsOnly\"\xcc\x05\n" +
+	"totalsOnly\"\xcd\x02\n" +
 	"\n" +
 	"ShardUsage\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.holdfast.wire.ShardStatusR\x06status\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
-	"\x0edeparted_bytes\x18\x04 \x01(\x03R\rdepartedBytes\x12M\n" +
-	"\fstored_bytes\x18\x05 \x03(\v2*.holdfast.wire.ShardUsage.StoredBytesEntryR\vstoredBytes\x12C\n" +
-	"\x0fvolumes_at_risk\x18\x06 \x03(\v2\x1b.holdfast.wire.VolumeAtRiskR\rvolumesAtRisk\x12N\n" +
-	"\rfiles_at_risk\x18\a \x03(\v2*.holdfast.wire.ShardUsage.FilesAtRiskEntryR\vfilesAtRisk\x12\\\n" +
-	"\x11unreachable_files\x18\b \x03(\v2/.holdfast.wire.ShardUsage.UnreachableFilesEntryR\x10unreachableFiles\x12\x1d\n" +
+	"\x0edeparted_bytes\x18\x04 \x01(\x03R\rdepartedBytes\x12C\n" +
+	"\x0fvolumes_at_risk\x18\x06 \x03(\v2\x1b.holdfast.wire.VolumeAtRiskR\rvolumesAtRisk\x12\x1d\n" +
 	"\n" +
-	"lost_files\x18\t \x01(\x03R\tlostFiles\x1a>\n" +
-	"\x10StoredBytesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
-	"\x10FilesAtRiskEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aC\n" +
-	"\x15UnreachableFilesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc1\x01\n" +
+	"lost_files\x18\t \x01(\x03R\tlostFiles\x12/\n" +
+	"\x13coordinator_address\x18\n" +
+	" \x01(\tR\x12coordinatorAddressJ\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"M\n" +
+	"\x10PeerUsageRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
+	"\rsummed_shards\x18\x02 \x03(\rR\fsummedShards\"\xc1\x01\n" +
+	"\tPeerUsage\x12\x19\n" +
+	"\bpeer_ids\x18\x01 \x03(\x06R\apeerIds\x12!\n" +
+	"\fstored_bytes\x18\x02 \x03(\x03R\vstoredBytes\x12\"\n" +
+	"\rfiles_at_risk\x18\x03 \x03(\x03R\vfilesAtRisk\x12+\n" +
+	"\x11unreachable_files\x18\x04 \x03(\x03R\x10unreachableFiles\x12%\n" +
+	"\x0emissing_shards\x18\x05 \x03(\rR\rmissingShards\"3\n" +
+	"\x14ShardStatusesRequest\x12\x1b\n" +
+	"\tis_scrape\x18\x01 \x01(\bR\bisScrape\"\xc1\x01\n" +
 	"\fVolumeAtRisk\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x1d\n" +
 	"\n" +
@@ -1199,17 +1363,17 @@ var file_wire_monitor_proto_goTypes = []any{
 	(*HistoryPage)(nil),          // 4: holdfast.wire.HistoryPage
 	(*ShardUsageRequest)(nil),    // 5: holdfast.wire.ShardUsageRequest
 	(*ShardUsage)(nil),           // 6: holdfast.wire.ShardUsage
-	(*VolumeAtRisk)(nil),         // 7: holdfast.wire.VolumeAtRisk
-	(*FileAtRisk)(nil),           // 8: holdfast.wire.FileAtRisk
-	(*FindNamesRequest)(nil),     // 9: holdfast.wire.FindNamesRequest
-	(*FindNamesResponse)(nil),    // 10: holdfast.wire.FindNamesResponse
-	(*FoundNames)(nil),           // 11: holdfast.wire.FoundNames
-	(*PeerReads)(nil),            // 12: holdfast.wire.PeerReads
-	(*ReadTotals)(nil),           // 13: holdfast.wire.ReadTotals
-	(*GatewayStatus)(nil),        // 14: holdfast.wire.GatewayStatus
-	nil,                          // 15: holdfast.wire.ShardUsage.StoredBytesEntry
-	nil,                          // 16: holdfast.wire.ShardUsage.FilesAtRiskEntry
-	nil,                          // 17: holdfast.wire.ShardUsage.UnreachableFilesEntry
+	(*PeerUsageRequest)(nil),     // 7: holdfast.wire.PeerUsageRequest
+	(*PeerUsage)(nil),            // 8: holdfast.wire.PeerUsage
+	(*ShardStatusesRequest)(nil), // 9: holdfast.wire.ShardStatusesRequest
+	(*VolumeAtRisk)(nil),         // 10: holdfast.wire.VolumeAtRisk
+	(*FileAtRisk)(nil),           // 11: holdfast.wire.FileAtRisk
+	(*FindNamesRequest)(nil),     // 12: holdfast.wire.FindNamesRequest
+	(*FindNamesResponse)(nil),    // 13: holdfast.wire.FindNamesResponse
+	(*FoundNames)(nil),           // 14: holdfast.wire.FoundNames
+	(*PeerReads)(nil),            // 15: holdfast.wire.PeerReads
+	(*ReadTotals)(nil),           // 16: holdfast.wire.ReadTotals
+	(*GatewayStatus)(nil),        // 17: holdfast.wire.GatewayStatus
 	nil,                          // 18: holdfast.wire.FindNamesResponse.FilesEntry
 	nil,                          // 19: holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
 	(*PeerSpec)(nil),             // 20: holdfast.wire.PeerSpec
@@ -1220,21 +1384,18 @@ var file_wire_monitor_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.PeerTablePage.rows:type_name -> holdfast.wire.PeerTableRow
 	20, // 1: holdfast.wire.PeerTableRow.spec:type_name -> holdfast.wire.PeerSpec
 	21, // 2: holdfast.wire.ShardUsage.status:type_name -> holdfast.wire.ShardStatus
-	15, // 3: holdfast.wire.ShardUsage.stored_bytes:type_name -> holdfast.wire.ShardUsage.StoredBytesEntry
-	7,  // 4: holdfast.wire.ShardUsage.volumes_at_risk:type_name -> holdfast.wire.VolumeAtRisk
-	16, // 5: holdfast.wire.ShardUsage.files_at_risk:type_name -> holdfast.wire.ShardUsage.FilesAtRiskEntry
-	17, // 6: holdfast.wire.ShardUsage.unreachable_files:type_name -> holdfast.wire.ShardUsage.UnreachableFilesEntry
-	8,  // 7: holdfast.wire.VolumeAtRisk.files:type_name -> holdfast.wire.FileAtRisk
-	18, // 8: holdfast.wire.FindNamesResponse.files:type_name -> holdfast.wire.FindNamesResponse.FilesEntry
-	22, // 9: holdfast.wire.FindNamesResponse.references:type_name -> holdfast.wire.FileReference
-	13, // 10: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
-	19, // 11: holdfast.wire.GatewayStatus.hourly_uplink_use:type_name -> holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
-	11, // 12: holdfast.wire.FindNamesResponse.FilesEntry.value:type_name -> holdfast.wire.FoundNames
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 3: holdfast.wire.ShardUsage.volumes_at_risk:type_name -> holdfast.wire.VolumeAtRisk
+	11, // 4: holdfast.wire.VolumeAtRisk.files:type_name -> holdfast.wire.FileAtRisk
+	18, // 5: holdfast.wire.FindNamesResponse.files:type_name -> holdfast.wire.FindNamesResponse.FilesEntry
+	22, // 6: holdfast.wire.FindNamesResponse.references:type_name -> holdfast.wire.FileReference
+	16, // 7: holdfast.wire.GatewayStatus.recent:type_name -> holdfast.wire.ReadTotals
+	19, // 8: holdfast.wire.GatewayStatus.hourly_uplink_use:type_name -> holdfast.wire.GatewayStatus.HourlyUplinkUseEntry
+	14, // 9: holdfast.wire.FindNamesResponse.FilesEntry.value:type_name -> holdfast.wire.FoundNames
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_monitor_proto_init() }

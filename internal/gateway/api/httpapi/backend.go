@@ -19,6 +19,8 @@ type Backend interface {
 	Delete(ctx context.Context, sha256 [32]byte) error
 	ListCopies(ctx context.Context, sha256 [32]byte) (fileID string, answer *wire.ListCopiesResponse, err error)
 	GetShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error)
+	// ScrapeShardStatuses may return statuses from some seconds before the call.
+	ScrapeShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error)
 }
 
 // StoredFile is the result of an acknowledged upload.

@@ -80,7 +80,7 @@ func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), clusterScrapeTimeout)
 	defer cancel()
-	shards, err := c.backend.GetShardStatuses(ctx)
+	shards, err := c.backend.ScrapeShardStatuses(ctx)
 	metrics <- newGauge("status_up", "1 when every shard answered this scrape.", convertBool(err == nil))
 	if err == nil {
 		for _, metric := range listClusterMetrics(summarizeShards(shards)) {
