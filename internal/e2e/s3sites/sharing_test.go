@@ -3,6 +3,7 @@
 package s3sites
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -17,7 +18,9 @@ func testLinkServesOnlyItsContent(s site) {
 	name := client.Name{Bucket: *s.bucket, Key: "photo"}
 	s.putObject(name.Key, "shared")
 	link := requireResult(s.API.CreateLink(s.T.Context(), name, client.LinkOptions{}))(s)
-	s.expectEqual("the hash in the URL", strings.Contains(link.URL, link.SHA256[:16]), false)
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte("shared")))
+	s.expectEqual("the link's hash", link.SHA256, hash)
+	s.expectEqual("the hash in the URL", strings.Contains(link.URL, hash[:16]), false)
 	expectAbsence := func(cause string) {
 		s.T.Helper()
 		for _, suffix := range []string{"", "&player=true", "&download_page=true"} {
