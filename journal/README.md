@@ -107,6 +107,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 
 - [Takedown, and the index of names](takedown.md)
 - [Credentials of least privilege](least-privilege.md)
+- [Identities, revocation and key rotation: a design](keys.md)
 - [Public buckets and limited credentials](publishing.md)
 - [CORS, forms and default requests](s3-browsers.md)
 - [S3's versions over retained versions](s3-versions.md)
