@@ -79,7 +79,7 @@ func (x ReadSegmentRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadSegmentRequest_Kind.Descriptor instead.
 func (ReadSegmentRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{9, 0}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // WatchPresenceRequest waits up to a heartbeat interval for changes to the gateway's connected peers.
@@ -408,8 +408,12 @@ type CopyFilesRequest struct {
 	KeptFreeShare float64 `protobuf:"fixed64,48,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
 	// The boot_id of each AppendRequest.
 	DestinationBootId uint64 `protobuf:"fixed64,49,opt,name=destination_boot_id,json=destinationBootId,proto3" json:"destination_boot_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a destination, further peers that stage the same reads. The first five releases ignore them.
+	ExtraDestinations []*ExtraDestination `protobuf:"bytes,840,rep,name=extra_destinations,json=extraDestinations,proto3" json:"extra_destinations,omitempty"`
+	// The lag_ms of the transfer's previous response for the destination.
+	LagMs         int64 `protobuf:"varint,841,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyFilesRequest) Reset() {
@@ -554,6 +558,89 @@ func (x *CopyFilesRequest) GetDestinationBootId() uint64 {
 	return 0
 }
 
+func (x *CopyFilesRequest) GetExtraDestinations() []*ExtraDestination {
+	if x != nil {
+		return x.ExtraDestinations
+	}
+	return nil
+}
+
+func (x *CopyFilesRequest) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+// ExtraDestination has the fields of a CopyFilesRequest that differ between its destinations.
+type ExtraDestination struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeerId        uint64                 `protobuf:"fixed64,1,opt,name=peer_id,json=peerId,proto3" json:"peer_id,omitempty"`
+	Placement     uint32                 `protobuf:"varint,2,opt,name=placement,proto3" json:"placement,omitempty"`
+	KeptFreeShare float64                `protobuf:"fixed64,3,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
+	LagMs         int64                  `protobuf:"varint,4,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtraDestination) Reset() {
+	*x = ExtraDestination{}
+	mi := &file_wire_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtraDestination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtraDestination) ProtoMessage() {}
+
+func (x *ExtraDestination) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtraDestination.ProtoReflect.Descriptor instead.
+func (*ExtraDestination) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExtraDestination) GetPeerId() uint64 {
+	if x != nil {
+		return x.PeerId
+	}
+	return 0
+}
+
+func (x *ExtraDestination) GetPlacement() uint32 {
+	if x != nil {
+		return x.Placement
+	}
+	return 0
+}
+
+func (x *ExtraDestination) GetKeptFreeShare() float64 {
+	if x != nil {
+		return x.KeptFreeShare
+	}
+	return 0
+}
+
+func (x *ExtraDestination) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
 type CopyFilesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A seqset.Set of the generations that were verified and, with a destination, synced there.
@@ -579,14 +666,20 @@ type CopyFilesResponse struct {
 	// The other files did not begin, because the source was sending files at risk. That shows nothing about any peer.
 	IsDeferred bool `protobuf:"varint,54,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// By generation. Release 1 returns none.
-	Sha256        map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Sha256 map[uint64][]byte `protobuf:"bytes,40,rep,name=sha256,proto3" json:"sha256,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// One for each of extra_destinations. All have the same transferred_bytes, which were read once.
+	ExtraResults []*CopyFilesResponse `protobuf:"bytes,840,rep,name=extra_results,json=extraResults,proto3" json:"extra_results,omitempty"`
+	// The time for which the destination has delayed the others, less what it has made up for.
+	LagMs int64 `protobuf:"varint,841,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// lag_ms exceeded its limit, so the other destinations went on without this one.
+	IsLagging     bool `protobuf:"varint,842,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyFilesResponse) Reset() {
 	*x = CopyFilesResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[5]
+	mi := &file_wire_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +691,7 @@ func (x *CopyFilesResponse) String() string {
 func (*CopyFilesResponse) ProtoMessage() {}
 
 func (x *CopyFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[5]
+	mi := &file_wire_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +704,7 @@ func (x *CopyFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFilesResponse.ProtoReflect.Descriptor instead.
 func (*CopyFilesResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{5}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyFilesResponse) GetGenerations() []byte {
@@ -691,6 +784,72 @@ func (x *CopyFilesResponse) GetSha256() map[uint64][]byte {
 	return nil
 }
 
+func (x *CopyFilesResponse) GetExtraResults() []*CopyFilesResponse {
+	if x != nil {
+		return x.ExtraResults
+	}
+	return nil
+}
+
+func (x *CopyFilesResponse) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *CopyFilesResponse) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
+}
+
+type CopyCapacity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of concurrent CopyFiles requests that keeps the gateway's repair buffers in use.
+	TransferCount int32 `protobuf:"varint,1,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyCapacity) Reset() {
+	*x = CopyCapacity{}
+	mi := &file_wire_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyCapacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyCapacity) ProtoMessage() {}
+
+func (x *CopyCapacity) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyCapacity.ProtoReflect.Descriptor instead.
+func (*CopyCapacity) Descriptor() ([]byte, []int) {
+	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CopyCapacity) GetTransferCount() int32 {
+	if x != nil {
+		return x.TransferCount
+	}
+	return 0
+}
+
 // GatewayIdentity has the address under which a gateway registers. Other addresses may lead to it too.
 type GatewayIdentity struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +868,7 @@ type GatewayIdentity struct {
 
 func (x *GatewayIdentity) Reset() {
 	*x = GatewayIdentity{}
-	mi := &file_wire_gateway_proto_msgTypes[6]
+	mi := &file_wire_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +880,7 @@ func (x *GatewayIdentity) String() string {
 func (*GatewayIdentity) ProtoMessage() {}
 
 func (x *GatewayIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[6]
+	mi := &file_wire_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +893,7 @@ func (x *GatewayIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayIdentity.ProtoReflect.Descriptor instead.
 func (*GatewayIdentity) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{6}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GatewayIdentity) GetAdvertisedAddress() string {
@@ -789,7 +948,7 @@ type LastSeenRequest struct {
 
 func (x *LastSeenRequest) Reset() {
 	*x = LastSeenRequest{}
-	mi := &file_wire_gateway_proto_msgTypes[7]
+	mi := &file_wire_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +960,7 @@ func (x *LastSeenRequest) String() string {
 func (*LastSeenRequest) ProtoMessage() {}
 
 func (x *LastSeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[7]
+	mi := &file_wire_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +973,7 @@ func (x *LastSeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSeenRequest.ProtoReflect.Descriptor instead.
 func (*LastSeenRequest) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{7}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LastSeenRequest) GetPeerIds() []uint64 {
@@ -834,7 +993,7 @@ type LastSeenResponse struct {
 
 func (x *LastSeenResponse) Reset() {
 	*x = LastSeenResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[8]
+	mi := &file_wire_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1005,7 @@ func (x *LastSeenResponse) String() string {
 func (*LastSeenResponse) ProtoMessage() {}
 
 func (x *LastSeenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[8]
+	mi := &file_wire_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1018,7 @@ func (x *LastSeenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastSeenResponse.ProtoReflect.Descriptor instead.
 func (*LastSeenResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{8}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LastSeenResponse) GetAbsencesMs() map[uint64]int64 {
@@ -894,7 +1053,7 @@ type ReadSegmentRequest struct {
 
 func (x *ReadSegmentRequest) Reset() {
 	*x = ReadSegmentRequest{}
-	mi := &file_wire_gateway_proto_msgTypes[9]
+	mi := &file_wire_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1065,7 @@ func (x *ReadSegmentRequest) String() string {
 func (*ReadSegmentRequest) ProtoMessage() {}
 
 func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[9]
+	mi := &file_wire_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1078,7 @@ func (x *ReadSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{9}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadSegmentRequest) GetSha256() []byte {
@@ -1010,7 +1169,7 @@ type ReadSegmentResponse struct {
 
 func (x *ReadSegmentResponse) Reset() {
 	*x = ReadSegmentResponse{}
-	mi := &file_wire_gateway_proto_msgTypes[10]
+	mi := &file_wire_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1181,7 @@ func (x *ReadSegmentResponse) String() string {
 func (*ReadSegmentResponse) ProtoMessage() {}
 
 func (x *ReadSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[10]
+	mi := &file_wire_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1194,7 @@ func (x *ReadSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ReadSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{10}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadSegmentResponse) GetIsHashed() bool {
@@ -1093,7 +1252,7 @@ type RedirectTicket struct {
 
 func (x *RedirectTicket) Reset() {
 	*x = RedirectTicket{}
-	mi := &file_wire_gateway_proto_msgTypes[11]
+	mi := &file_wire_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1264,7 @@ func (x *RedirectTicket) String() string {
 func (*RedirectTicket) ProtoMessage() {}
 
 func (x *RedirectTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_gateway_proto_msgTypes[11]
+	mi := &file_wire_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1277,7 @@ func (x *RedirectTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedirectTicket.ProtoReflect.Descriptor instead.
 func (*RedirectTicket) Descriptor() ([]byte, []int) {
-	return file_wire_gateway_proto_rawDescGZIP(), []int{11}
+	return file_wire_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RedirectTicket) GetProfile() string {
@@ -1203,7 +1362,7 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12+\n" +
 	"\x04spec\x18\x04 \x01(\v2\x17.holdfast.wire.PeerSpecR\x04spec\x121\n" +
 	"\x06health\x18\x05 \x01(\v2\x19.holdfast.wire.PeerHealthR\x06health\x12#\n" +
-	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\x91\x05\n" +
+	"\rconnection_id\x18\x06 \x01(\x06R\fconnectionId\"\xfa\x05\n" +
 	"\x10CopyFilesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12.\n" +
 	"\x05files\x18\x02 \x03(\v2\x18.holdfast.wire.FileEntryR\x05files\x12&\n" +
@@ -1221,7 +1380,14 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\ris_deferrable\x18. \x01(\bR\fisDeferrable\x12/\n" +
 	"\x14max_bytes_per_second\x18/ \x01(\x03R\x11maxBytesPerSecond\x12&\n" +
 	"\x0fkept_free_share\x180 \x01(\x01R\rkeptFreeShare\x12.\n" +
-	"\x13destination_boot_id\x181 \x01(\x06R\x11destinationBootId\"\xb6\x04\n" +
+	"\x13destination_boot_id\x181 \x01(\x06R\x11destinationBootId\x12O\n" +
+	"\x12extra_destinations\x18\xc8\x06 \x03(\v2\x1f.holdfast.wire.ExtraDestinationR\x11extraDestinations\x12\x16\n" +
+	"\x06lag_ms\x18\xc9\x06 \x01(\x03R\x05lagMs\"\x88\x01\n" +
+	"\x10ExtraDestination\x12\x17\n" +
+	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
+	"\tplacement\x18\x02 \x01(\rR\tplacement\x12&\n" +
+	"\x0fkept_free_share\x18\x03 \x01(\x01R\rkeptFreeShare\x12\x15\n" +
+	"\x06lag_ms\x18\x04 \x01(\x03R\x05lagMs\"\xb6\x05\n" +
 	"\x11CopyFilesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x03R\x10transferredBytes\x12\x18\n" +
@@ -1234,10 +1400,16 @@ const file_wire_gateway_proto_rawDesc = "" +
 	"\x0fresumable_bytes\x18\xb9\x01 \x01(\x03R\x0eresumableBytes\x12\x1f\n" +
 	"\vis_deferred\x186 \x01(\bR\n" +
 	"isDeferred\x12D\n" +
-	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x1a9\n" +
+	"\x06sha256\x18( \x03(\v2,.holdfast.wire.CopyFilesResponse.Sha256EntryR\x06sha256\x12F\n" +
+	"\rextra_results\x18\xc8\x06 \x03(\v2 .holdfast.wire.CopyFilesResponseR\fextraResults\x12\x16\n" +
+	"\x06lag_ms\x18\xc9\x06 \x01(\x03R\x05lagMs\x12\x1e\n" +
+	"\n" +
+	"is_lagging\x18\xca\x06 \x01(\bR\tisLagging\x1a9\n" +
 	"\vSha256Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf7\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"5\n" +
+	"\fCopyCapacity\x12%\n" +
+	"\x0etransfer_count\x18\x01 \x01(\x05R\rtransferCount\"\xf7\x01\n" +
 	"\x0fGatewayIdentity\x12-\n" +
 	"\x12advertised_address\x18\x01 \x01(\tR\x11advertisedAddress\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1303,7 +1475,7 @@ func file_wire_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_wire_gateway_proto_goTypes = []any{
 	(ReadSegmentRequest_Kind)(0),  // 0: holdfast.wire.ReadSegmentRequest.Kind
 	(*WatchPresenceRequest)(nil),  // 1: holdfast.wire.WatchPresenceRequest
@@ -1311,33 +1483,37 @@ var file_wire_gateway_proto_goTypes = []any{
 	(*WatchPresenceResponse)(nil), // 3: holdfast.wire.WatchPresenceResponse
 	(*PeerPresence)(nil),          // 4: holdfast.wire.PeerPresence
 	(*CopyFilesRequest)(nil),      // 5: holdfast.wire.CopyFilesRequest
-	(*CopyFilesResponse)(nil),     // 6: holdfast.wire.CopyFilesResponse
-	(*GatewayIdentity)(nil),       // 7: holdfast.wire.GatewayIdentity
-	(*LastSeenRequest)(nil),       // 8: holdfast.wire.LastSeenRequest
-	(*LastSeenResponse)(nil),      // 9: holdfast.wire.LastSeenResponse
-	(*ReadSegmentRequest)(nil),    // 10: holdfast.wire.ReadSegmentRequest
-	(*ReadSegmentResponse)(nil),   // 11: holdfast.wire.ReadSegmentResponse
-	(*RedirectTicket)(nil),        // 12: holdfast.wire.RedirectTicket
-	nil,                           // 13: holdfast.wire.CopyFilesResponse.Sha256Entry
-	nil,                           // 14: holdfast.wire.LastSeenResponse.AbsencesMsEntry
-	(*PeerSpec)(nil),              // 15: holdfast.wire.PeerSpec
-	(*PeerHealth)(nil),            // 16: holdfast.wire.PeerHealth
-	(*FileEntry)(nil),             // 17: holdfast.wire.FileEntry
+	(*ExtraDestination)(nil),      // 6: holdfast.wire.ExtraDestination
+	(*CopyFilesResponse)(nil),     // 7: holdfast.wire.CopyFilesResponse
+	(*CopyCapacity)(nil),          // 8: holdfast.wire.CopyCapacity
+	(*GatewayIdentity)(nil),       // 9: holdfast.wire.GatewayIdentity
+	(*LastSeenRequest)(nil),       // 10: holdfast.wire.LastSeenRequest
+	(*LastSeenResponse)(nil),      // 11: holdfast.wire.LastSeenResponse
+	(*ReadSegmentRequest)(nil),    // 12: holdfast.wire.ReadSegmentRequest
+	(*ReadSegmentResponse)(nil),   // 13: holdfast.wire.ReadSegmentResponse
+	(*RedirectTicket)(nil),        // 14: holdfast.wire.RedirectTicket
+	nil,                           // 15: holdfast.wire.CopyFilesResponse.Sha256Entry
+	nil,                           // 16: holdfast.wire.LastSeenResponse.AbsencesMsEntry
+	(*PeerSpec)(nil),              // 17: holdfast.wire.PeerSpec
+	(*PeerHealth)(nil),            // 18: holdfast.wire.PeerHealth
+	(*FileEntry)(nil),             // 19: holdfast.wire.FileEntry
 }
 var file_wire_gateway_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.WatchPresenceRequest.coordinator:type_name -> holdfast.wire.WatchingCoordinator
 	4,  // 1: holdfast.wire.WatchPresenceResponse.peers:type_name -> holdfast.wire.PeerPresence
-	15, // 2: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
-	16, // 3: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
-	17, // 4: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
-	13, // 5: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
-	14, // 6: holdfast.wire.LastSeenResponse.absences_ms:type_name -> holdfast.wire.LastSeenResponse.AbsencesMsEntry
-	0,  // 7: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 2: holdfast.wire.PeerPresence.spec:type_name -> holdfast.wire.PeerSpec
+	18, // 3: holdfast.wire.PeerPresence.health:type_name -> holdfast.wire.PeerHealth
+	19, // 4: holdfast.wire.CopyFilesRequest.files:type_name -> holdfast.wire.FileEntry
+	6,  // 5: holdfast.wire.CopyFilesRequest.extra_destinations:type_name -> holdfast.wire.ExtraDestination
+	15, // 6: holdfast.wire.CopyFilesResponse.sha256:type_name -> holdfast.wire.CopyFilesResponse.Sha256Entry
+	7,  // 7: holdfast.wire.CopyFilesResponse.extra_results:type_name -> holdfast.wire.CopyFilesResponse
+	16, // 8: holdfast.wire.LastSeenResponse.absences_ms:type_name -> holdfast.wire.LastSeenResponse.AbsencesMsEntry
+	0,  // 9: holdfast.wire.ReadSegmentRequest.kind:type_name -> holdfast.wire.ReadSegmentRequest.Kind
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_gateway_proto_init() }
@@ -1352,7 +1528,7 @@ func file_wire_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_gateway_proto_rawDesc), len(file_wire_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,8 @@ var (
 	CopyFiles     = link.Method[CopyFilesRequest, CopyFilesResponse]{ID: 51, Name: "CopyFiles"}
 	GetLastSeen   = link.Method[LastSeenRequest, LastSeenResponse]{ID: 52, Name: "GetLastSeen"}
 	ReadSegment   = link.Method[ReadSegmentRequest, ReadSegmentResponse]{ID: 55, Name: "ReadSegment"}
+	// GetCopyCapacity is unknown to the first five releases.
+	GetCopyCapacity = link.Method[Empty, CopyCapacity]{ID: 847, Name: "GetCopyCapacity"}
 )
 
 // Probe checks that a server is running. Any response counts, so a server needs no handler for it.
