@@ -41,7 +41,6 @@ func (a *lossAcceptance) makeEpochDirectory(stored *wire.Directory) (*wire.Direc
 	}
 	directory.BeginEpoch(epoch, timeMs)
 	directory.RestoredBackupMs, directory.RestoredSources = a.getBackupTimeMs(), a.OnlySources
-	a.Credential.AllowsPurge = new(directory.Settings.GetIsTrial())
 	directory.CatalogVersion, directory.Credentials = wire.CurrentCatalogVersion, []*wire.Credential{a.Credential}
 	// Version 1 would let holdfast init take the cluster for an interrupted one of its own.
 	directory.Version++
