@@ -29,6 +29,7 @@ type clusterUpFlags struct {
 	peerCount                  int
 	gatewayCount               int
 	coordinatorCount           int
+	siteCount                  int
 	basePort                   int
 	cacheBytes, diskCacheBytes cliutil.ByteSize
 	publicRead                 bool
@@ -51,6 +52,7 @@ DIR/cluster.json appears when uploads are accepted. Running the command again re
 	flags.IntVar(&f.peerCount, "peers", localcluster.DefaultPeerCount, "number of peers")
 	flags.IntVar(&f.gatewayCount, "gateways", 1, "number of gateways")
 	flags.IntVar(&f.coordinatorCount, "coordinators", 1, "number of coordinators")
+	flags.IntVar(&f.siteCount, "sites", 0, "number of sites, each with consecutive gateways and coordinators (default: none)")
 	flags.IntVar(&f.basePort, "base-port", localcluster.DefaultBasePort, "first of the cluster's ports; 0 selects free ports")
 	flags.Var(&f.cacheBytes, "gateway-cache-bytes", "size of each gateway's cache in memory; 0 also disables the disk cache, unless its size is given")
 	flags.Var(&f.diskCacheBytes, "gateway-disk-cache-bytes", "size of each gateway's cache on disk; 0 disables it")
@@ -82,6 +84,9 @@ func (f *clusterUpFlags) buildOptions(command *cobra.Command) (localcluster.Opti
 	}
 	if applies("coordinators") {
 		options.CoordinatorCount = f.coordinatorCount
+	}
+	if applies("sites") {
+		options.SiteCount = f.siteCount
 	}
 	if applies("base-port") {
 		options.BasePort = f.basePort

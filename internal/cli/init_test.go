@@ -24,6 +24,9 @@ func serveFakeCoordinator(t *testing.T, listener net.Listener, authority *identi
 	var directory atomic.Pointer[wire.Directory]
 	mux := link.NewMux()
 	wire.HandleProgramVersion(mux)
+	wire.GetCoordinatorStatus.Handle(mux, func(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
+		return &wire.CoordinatorStatus{}, nil
+	})
 	wire.Bootstrap.Handle(mux, func(_ context.Context, request *wire.BootstrapRequest) (*wire.Empty, error) {
 		request.Directory.GatewayAddresses = []string{testGatewayAddress}
 		directory.Store(request.Directory)

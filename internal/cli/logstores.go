@@ -34,6 +34,7 @@ The store announces itself to the coordinators, which prefer it to the gateways'
 				return err
 			}
 			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
+			config.Site = server.site
 			return server.runServer(command, func(ctx context.Context, logger *slog.Logger, budget memorybudget.Budget) error {
 				config.Logger, config.Memory = logger, budget
 				return storehost.Run(ctx, config)

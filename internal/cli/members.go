@@ -63,6 +63,7 @@ func newChangeCommand(usage, summary string) *cobra.Command {
 
 type coordinatorRow struct {
 	Address string `json:"address"`
+	Site    string `json:"site,omitempty"`
 	// State is down, leaving, catching_up or current.
 	State string `json:"state"`
 	// VoterCount is the directory's assignment, and LeaderCount what the coordinator reports.
@@ -75,7 +76,7 @@ func printCoordinators(ctx context.Context, run *operatorRun, directory *wire.Di
 	var rows []coordinatorRow
 	var text strings.Builder
 	for _, address := range slices.Sorted(slices.Values(directory.Groups[wire.RootGroup].ListAddresses())) {
-		row := coordinatorRow{Address: address, State: "current"}
+		row := coordinatorRow{Address: address, Site: directory.GetSite(address), State: "current"}
 		for groupID, members := range directory.Groups {
 			replica := statuses.FindReplica(address, groupID)
 			if slices.Contains(members.Voters, address) {
@@ -94,9 +95,17 @@ func printCoordinators(ctx context.Context, run *operatorRun, directory *wire.Di
 			row.State = "leaving"
 		}
 		rows = append(rows, row)
-		fmt.Fprintf(&text, "%s  %-11s  votes in %d groups, leads %d\n", address, row.State, row.VoterCount, row.LeaderCount)
+		fmt.Fprintf(&text, "%s  %-11s  votes in %d groups, leads %d%s\n", address, row.State, row.VoterCount, row.LeaderCount, formatSite(row.Site))
 	}
 	return cliutil.PrintResult(run.command, map[string]any{"epoch": directory.Epoch, "coordinators": rows}, text.String())
+}
+
+// formatSite returns the end of a server's line in a list.
+func formatSite(site string) string {
+	if site == "" {
+		return ""
+	}
+	return "  site " + site
 }
 
 func newGatewaysCommand() *cobra.Command {
@@ -171,14 +180,14 @@ func printGateways(ctx context.Context, run *operatorRun, directory *wire.Direct
 		}
 		id := owner.ComputeGatewayID(address).String()
 		rows = append(rows, map[string]any{"address": address, "id": id, "state": state, "stop_recorded": directory.IsGatewayStopped(address),
-			"has_replaced_process": directory.HasReplacedGateway(address)})
+			"has_replaced_process": directory.HasReplacedGateway(address), "site": directory.GetSite(address)})
 		note := ""
 		if directory.HasReplacedGateway(address) {
 			note = "  replaced a process that recorded no stop; deletes by hash and revocations await gateways remove --confirm-stopped"
 		} else if state == "down" && !directory.IsGatewayStopped(address) {
 			note = "  no stop recorded; deletes by hash and revocations await it"
 		}
-		fmt.Fprintf(&text, "%s  %-7s  %s%s\n", address, state, id, note)
+		fmt.Fprintf(&text, "%s  %-7s  %s%s%s\n", address, state, id, formatSite(directory.GetSite(address)), note)
 	}
 	return cliutil.PrintResult(run.command, map[string]any{"gateways": rows}, text.String())
 }

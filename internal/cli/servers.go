@@ -16,6 +16,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // serverFlags are the flags that gateways and coordinators share.
@@ -24,6 +25,7 @@ type serverFlags struct {
 	clusterFilePath  string
 	linkAddress      string
 	advertiseAddress string
+	site             string
 	memoryBytes      cliutil.ByteSize
 }
 
@@ -34,6 +36,7 @@ func (f *serverFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.linkAddress, "link-address", "", "host:port to listen on for other nodes")
 	flags.StringVar(&f.advertiseAddress, "advertise-address", "", "host:port that other nodes dial (default: --link-address)")
 	flags.Var(&f.memoryBytes, "memory-bytes", "memory budget, from which the sizes of caches and indexes follow (default: the machine's or container's memory)")
+	flags.StringVar(&f.site, "site", "", "name that is shared by the servers that can fail together, such as those of one data centre (default: none)")
 	cliutil.RequireFlags(command, "data-directory", "cluster-file", "link-address")
 }
 
@@ -47,11 +50,14 @@ func (f *serverFlags) runServer(command *cobra.Command, run func(context.Context
 	return f.RunRole(command, func(ctx context.Context, logger *slog.Logger) error { return run(ctx, logger, budget) })
 }
 
-// loadClusterFile also resolves and checks the advertised address.
+// loadClusterFile also resolves and checks the advertised address, and checks the site.
 func (f *serverFlags) loadClusterFile() (*identity.ClusterFile, error) {
 	f.advertiseAddress = cmp.Or(f.advertiseAddress, f.linkAddress)
 	if err := rolecli.CheckDialAddresses("--advertise-address (default: --link-address)", f.advertiseAddress); err != nil {
 		return nil, err
+	}
+	if err := wire.ValidateSite(f.site); err != nil {
+		return nil, cliutil.UsageErrorf("--%w", err)
 	}
 	return identity.LoadClusterFile(f.clusterFilePath)
 }
@@ -68,6 +74,7 @@ func newCoordinatorCommand() *cobra.Command {
 				return err
 			}
 			config.DataDirectory, config.ListenAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
+			config.Site = server.site
 			return server.runServer(command, func(ctx context.Context, logger *slog.Logger, budget memorybudget.Budget) error {
 				if config.Logger, config.Memory = logger, budget; !command.Flags().Changed("indexed-files") {
 					config.IndexedFiles = coordinator.ChooseIndexedFiles(budget)
@@ -99,6 +106,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			config.DataDirectory, config.LinkAddress, config.AdvertiseAddress = server.DataDirectory, server.linkAddress, server.advertiseAddress
+			config.Site = server.site
 			for index, text := range config.S3Domains {
 				if config.S3Domains[index], err = s3api.ParseDomain(text); err != nil {
 					return cliutil.UsageErrorf("--s3-domain: %w", err)

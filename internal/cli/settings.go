@@ -16,14 +16,15 @@ import (
 )
 
 func newSettingsCommand() *cobra.Command {
-	show := newOperatorCommand(&cobra.Command{Use: "show", Short: "Print the numbers of copies, the retention and the quotas"}, func(ctx context.Context, run *operatorRun) error {
+	show := newOperatorCommand(&cobra.Command{Use: "show", Short: "Print the numbers of copies and replicas, the retention and the quotas"}, func(ctx context.Context, run *operatorRun) error {
 		directory, err := run.GetCurrentDirectory(ctx)
 		if err != nil {
 			return err
 		}
 		return printSettings(run.command, directory)
 	})
-	return newParentCommand("settings", "Show or change the numbers of copies, the retention and the quotas", show, newRaiseCommand(), newRetentionCommand(), newQuotaCommand(), newTrialCommand())
+	return newParentCommand("settings", "Show or change the numbers of copies and replicas, the retention and the quotas",
+		show, newRaiseCommand(), newReplicasCommand(), newRetentionCommand(), newQuotaCommand(), newTrialCommand())
 }
 
 func newRaiseCommand() *cobra.Command {
@@ -56,6 +57,31 @@ below floor. At a high floor, each added copy sends most of the archive over the
 	command.Flags().Uint32Var(&target, "target", 0, "copies written by an upload")
 	command.Flags().Uint32Var(&spare, "spare", 0, "copies that repair may add beyond the target")
 	command.Flags().Uint32Var(&floor, "floor", 0, "reachable copies below which repair may start")
+	return command
+}
+
+func newReplicasCommand() *cobra.Command {
+	var waitTimeout time.Duration
+	command := newOperatorCommand(&cobra.Command{
+		Use:   "replicas {1 | 3 | 5 | default}",
+		Short: "Set how many coordinators keep each shard",
+		Long: `Set how many coordinators keep each shard, and wait until the replicas have moved. The cluster keeps serving.
+
+By default the number follows the coordinators: it is the largest of 1, 3 and 5 that they allow.`,
+		Example: "  holdfast settings replicas --cluster-file cluster-file.json 3",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, run *operatorRun) error {
+		count, isValid := map[string]uint32{"default": 0, "1": 1, "3": 3, "5": 5}[run.arguments[0]]
+		if !isValid {
+			return cliutil.UsageErrorf("replicas is %q; expected 1, 3, 5 or default", run.arguments[0])
+		}
+		directory, err := run.SetReplicaCount(ctx, count, waitTimeout)
+		if err != nil {
+			return err
+		}
+		return printSettings(run.command, directory)
+	})
+	command.Flags().DurationVar(&waitTimeout, "wait", time.Hour, "how long to wait for the replicas to move")
 	return command
 }
 
@@ -108,11 +134,16 @@ func printSettings(command *cobra.Command, directory *wire.Directory) error {
 		quotaBytes[bucket] = directory.BucketQuotaBytes[bucket]
 		fmt.Fprintf(&text, "quota %v in bucket %s\n", cliutil.ByteSize(quotaBytes[bucket]), bucket)
 	}
+	if fmt.Fprintf(&text, "replicas %d", settings.ReplicaCount); settings.ReplicasFollowCoordinators {
+		text.WriteString(", following the coordinators")
+	}
+	text.WriteString("\n")
 	if settings.GetIsTrial() {
 		text.WriteString("trial cluster\n")
 	}
 	return cliutil.PrintResult(command, map[string]any{
 		"target": settings.Target, "spare": settings.Spare, "floor": settings.Floor, "trial": settings.GetIsTrial(),
+		"replicas": settings.ReplicaCount, "replicas_follow_coordinators": settings.ReplicasFollowCoordinators,
 		"retention_s": settings.GetRetention().Seconds(), "bucket_retention_s": bucketSeconds, "bucket_quota_bytes": quotaBytes,
 	}, text.String())
 }

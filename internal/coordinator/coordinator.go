@@ -46,6 +46,8 @@ type Config struct {
 	ListenAddress string
 	// AdvertiseAddress identifies the coordinator in the directory. It defaults to ListenAddress.
 	AdvertiseAddress string
+	// Site, if not empty, names the servers that can fail together with this one.
+	Site string
 	// MetricsAddress, if not empty, serves /metrics and /healthz.
 	MetricsAddress string
 	Cluster        *identity.ClusterFile

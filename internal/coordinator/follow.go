@@ -214,7 +214,8 @@ func (c *coordinator) lead(ctx context.Context, group *consensus.Group) {
 						c.newPositionMonitor(group, current, nil).Run(serveContext)
 					}
 				})
-				worker.Go(func() { c.recordStandaloneStores(serveContext, group) })
+				worker.Go(func() { c.recordLogStores(serveContext, group) })
+				worker.Go(func() { c.recordCoordinatorSites(serveContext, group) })
 				worker.Go(func() { c.newRolloutController().Run(serveContext) })
 				c.recordHistory(serveContext, group, current)
 			} else {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -112,24 +111,6 @@ func isTrialGroup(directory *wire.Directory, status consensus.Status) bool {
 	return directory.Settings.GetIsTrial()
 }
 
-// recordStandaloneStores keeps the standalone stores in the directory, until ctx ends. Otherwise a restore that is given a gateway
-// or a backup would not find them.
-func (c *coordinator) recordStandaloneStores(ctx context.Context, root *consensus.Group) {
-	for waitForLogStore(ctx, root) && syncutil.Sleep(ctx, syncutil.GetTimeToTick(storeSelectionInterval)) {
-		_, state := c.getRoot()
-		if !state.Directory.HasCatalogVersion(wire.CatalogVersion5) {
-			continue
-		}
-		change := &wire.UpdateDirectoryRequest{}
-		if change.AddLogStore, change.RemoveLogStore = c.logStores.CompareStandalone(state.Directory.LogStoreAddresses, time.Now()); change.AddLogStore+change.RemoveLogStore == "" {
-			continue
-		}
-		if err := c.proposeToRoot(ctx, &catalogpb.RootCommand{Command: &catalogpb.RootCommand_UpdateDirectory{UpdateDirectory: change}}); err != nil {
-			c.config.Logger.Debug("a standalone log store was not recorded", "error", err)
-		}
-	}
-}
-
 // deleteRetiredLogs frees the stores that a group has left, until ctx ends. Coordinators before catalog version 5 would not follow a relocation.
 func (c *coordinator) deleteRetiredLogs(ctx context.Context, group *consensus.Group) {
 	var retired selection.RetiredLogs
@@ -169,7 +150,12 @@ func (c *coordinator) chooseLogStores(ctx context.Context, replica *consensus.Gr
 		c.logStores.RecordReplication(groupID, address, progress.Err != nil, now)
 	}
 	group := selection.Group{ID: groupID, Voters: status.Voters, Stores: status.Stores}
-	return selection.ChooseStores(group, c.logStores.ListCandidates(group, now))
+	// The intended voters decide, because the actual ones pass through even numbers while they move.
+	_, root := c.getRoot()
+	if groups := root.Directory.GetGroups(); int(groupID) < len(groups) {
+		group.PrimarySite = root.Directory.FindMajoritySite(groups[groupID].Voters)
+	}
+	return selection.ChooseStores(group, c.logStores.ListCandidates(group, root.Directory.GetServerSites(), now))
 }
 
 func (c *coordinator) getLogStatus(context.Context, *logstorepb.StatusRequest) (*logstorepb.StatusResponse, error) {

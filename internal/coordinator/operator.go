@@ -94,7 +94,7 @@ func (c *coordinator) getCoordinatorStatus(context.Context, *wire.Empty) (*wire.
 	response := &wire.CoordinatorStatus{
 		HasPeerTable: c.getPeerTable() != nil, GroupCount: uint32(len(root.Directory.GetGroups())), LastObservationMs: root.Meta.GetLastObservationMs(),
 		StoreAddresses: slices.Concat(root.Directory.GetGatewayAddresses(), root.Directory.GetLogStoreAddresses()),
-		PreparedEpoch:  uint32(c.host.GetPreparedRestore()), AwaitsPositions: c.mayAwaitPositions(),
+		PreparedEpoch:  uint32(c.host.GetPreparedRestore()), AwaitsPositions: c.mayAwaitPositions(), Site: c.config.Site,
 	}
 	// The samples omit a pending first watch, so that a restarted coordinator can lead as soon as its gateways respond.
 	response.UnreachedGatewayCount = new(max(c.unreachedGatewayCount.Load(), c.view.CountUnreachedGateways()))

@@ -167,7 +167,7 @@ type SettingsFlags struct {
 func AddSettingsFlags(flags *pflag.FlagSet, defaults *wire.Settings) *SettingsFlags {
 	f := &SettingsFlags{flags: flags, departureTimeout: defaults.GetDepartureTimeout(), maxVolumeBytes: ByteSize(defaults.MaxVolumeBytes)}
 	flags.Uint32Var(&f.shardCount, "shards", defaults.ShardCount, "number of catalog shards")
-	flags.Uint32Var(&f.replicaCount, "replicas", 0, "replicas of each shard: 1, 3 or 5 (default: the largest that the coordinators allow)")
+	flags.Uint32Var(&f.replicaCount, "replicas", 0, "replicas of each shard: 1, 3 or 5 (default: the largest that the coordinators allow, also after they change)")
 	flags.Uint32Var(&f.target, "target", defaults.Target, "copies written by an upload")
 	flags.Uint32Var(&f.spare, "spare", defaults.Spare, "copies that repair may add beyond the target")
 	flags.Uint32Var(&f.floor, "floor", 0, "reachable copies below which repair may start (default: the target minus 2, and at least 3)")
@@ -179,8 +179,10 @@ func AddSettingsFlags(flags *pflag.FlagSet, defaults *wire.Settings) *SettingsFl
 	return f
 }
 
-// Apply is ApplyToExisting for the settings of a new cluster, whose default floor follows --target.
+// Apply is ApplyToExisting for the settings of a new cluster, whose default floor follows --target, and whose
+// default replica count follows the coordinators.
 func (f *SettingsFlags) Apply(settings *wire.Settings) error {
+	settings.ReplicasFollowCoordinators = true
 	if f.flags.Changed("target") {
 		settings.Floor = wire.ChooseFloor(f.target)
 	}
@@ -194,7 +196,7 @@ func (f *SettingsFlags) ApplyToExisting(settings *wire.Settings) error {
 		case "shards":
 			settings.ShardCount = f.shardCount
 		case "replicas":
-			settings.ReplicaCount = f.replicaCount
+			settings.ReplicaCount, settings.ReplicasFollowCoordinators = f.replicaCount, false
 		case "target":
 			settings.Target = f.target
 		case "spare":

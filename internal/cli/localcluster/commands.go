@@ -37,7 +37,7 @@ func (c *Cluster) defineNodes() error {
 		if name := peer.Spec.GetName(); !getNodeNamePattern().MatchString(name) {
 			return fmt.Errorf("peer %d has name %q; expected it to match %s", index, name, getNodeNamePattern())
 		}
-		added := c.addNode(peer.Spec.Name, RolePeer, c.buildPeerFlags(peer.Spec)...)
+		added := c.addNode(peer.Spec.Name, RolePeer, "", c.buildPeerFlags(peer.Spec)...)
 		added.isDeferred, added.spec = peer.Stopped, peer.Spec
 	}
 	clusterFileFlag := "--cluster-file=" + c.getClusterFilePath()
@@ -60,11 +60,11 @@ func (c *Cluster) defineNodes() error {
 		if c.options.PublicRead {
 			flags = append(flags, "--public-read")
 		}
-		c.addNode(fmt.Sprintf("%s-%d", RoleGateway, index), RoleGateway, flags...)
+		c.addNode(fmt.Sprintf("%s-%d", RoleGateway, index), RoleGateway, c.layout.getSite(index, c.layout.GatewayCount), flags...)
 	}
 	metricsAddresses := c.layout.listMetricsAddresses()
 	for index, address := range c.layout.listCoordinatorAddresses() {
-		c.addNode(fmt.Sprintf("%s-%d", RoleCoordinator, index), RoleCoordinator,
+		c.addNode(fmt.Sprintf("%s-%d", RoleCoordinator, index), RoleCoordinator, c.layout.getSite(index, c.layout.CoordinatorCount),
 			clusterFileFlag, "--link-address="+address, "--metrics-address="+metricsAddresses[index])
 	}
 	for _, node := range c.nodes {
@@ -76,7 +76,10 @@ func (c *Cluster) defineNodes() error {
 	return nil
 }
 
-func (c *Cluster) addNode(name, role string, flags ...string) *node {
+func (c *Cluster) addNode(name, role, site string, flags ...string) *node {
+	if site != "" {
+		flags = append(flags, "--site="+site)
+	}
 	dataDirectory := filepath.Join(c.options.Directory, nodesDirectoryName, name)
 	if role != RolePeer && c.options.ServerMemoryBytes != 0 {
 		flags = append(flags, fmt.Sprintf("--memory-bytes=%d", c.options.ServerMemoryBytes))
@@ -84,6 +87,7 @@ func (c *Cluster) addNode(name, role string, flags ...string) *node {
 	added := &node{Node: Node{
 		Name:          name,
 		Role:          role,
+		Site:          site,
 		DataDirectory: dataDirectory,
 		LogFile:       filepath.Join(c.options.Directory, logsDirectoryName, name+".log"),
 		Command:       append([]string{c.options.Executable, role, "--data-directory=" + dataDirectory}, flags...),

@@ -105,6 +105,9 @@ func runFakeCoordinator(ctx context.Context, flags map[string]string) error {
 	}
 	path, mux := filepath.Join(flags["--data-directory"], "directory"), link.NewMux()
 	wire.HandleProgramVersion(mux)
+	wire.GetCoordinatorStatus.Handle(mux, func(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
+		return &wire.CoordinatorStatus{}, nil
+	})
 	wire.Bootstrap.Handle(mux, func(_ context.Context, request *wire.BootstrapRequest) (*wire.Empty, error) {
 		if clusterFile.Initialized {
 			return nil, link.Errorf(link.CodeConflict, "bootstrapped twice")

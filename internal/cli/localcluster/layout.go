@@ -37,6 +37,7 @@ type layout struct {
 	BasePort         int              `json:"base_port"`
 	GatewayCount     int              `json:"gateway_count"`
 	CoordinatorCount int              `json:"coordinator_count"`
+	SiteCount        int              `json:"site_count,omitempty"`
 	GatewayHost      string           `json:"gateway_host,omitempty"`
 	AccessKey        string           `json:"access_key"`
 	Settings         *wire.Settings   `json:"settings"`
@@ -51,7 +52,7 @@ func LoadOptions(directory string) (options Options, found bool, err error) {
 	}
 	return Options{
 		Directory: directory, BasePort: stored.BasePort, GatewayCount: stored.GatewayCount,
-		CoordinatorCount: stored.CoordinatorCount, Settings: stored.Settings, Peers: stored.listPeerOptions(),
+		CoordinatorCount: stored.CoordinatorCount, SiteCount: stored.SiteCount, Settings: stored.Settings, Peers: stored.listPeerOptions(),
 	}, true, nil
 }
 
@@ -102,6 +103,7 @@ func resolveLayout(options *Options) (*layout, error) {
 		BasePort:         cmp.Or(options.BasePort, defaults.BasePort),
 		GatewayCount:     cmp.Or(options.GatewayCount, defaults.GatewayCount),
 		CoordinatorCount: cmp.Or(options.CoordinatorCount, defaults.CoordinatorCount),
+		SiteCount:        cmp.Or(options.SiteCount, defaults.SiteCount),
 		GatewayHost:      cmp.Or(options.GatewayHost, defaults.GatewayHost),
 		AccessKey:        defaults.AccessKey,
 		Settings:         cmp.Or(options.Settings, defaults.Settings),
@@ -138,6 +140,8 @@ func (l *layout) validate() error {
 		return fmt.Errorf("gateways is %d; expected 1 to %d", l.GatewayCount, maxServerCountByRole)
 	case l.CoordinatorCount < 1 || l.CoordinatorCount > maxServerCountByRole:
 		return fmt.Errorf("coordinators is %d; expected 1 to %d", l.CoordinatorCount, maxServerCountByRole)
+	case l.SiteCount < 0 || l.SiteCount > max(l.GatewayCount, l.CoordinatorCount):
+		return fmt.Errorf("sites is %d; expected at most the %d gateways or the %d coordinators", l.SiteCount, l.GatewayCount, l.CoordinatorCount)
 	case l.BasePort < 0 || l.BasePort > math.MaxUint16+1-l.countPorts():
 		return fmt.Errorf("base port is %d; expected 0 to %d", l.BasePort, math.MaxUint16+1-l.countPorts())
 	case int(l.Settings.GetReplicaCount()) > l.CoordinatorCount:
@@ -181,6 +185,17 @@ func (l *layout) checkCompatibility(stored *layout) error {
 		}
 	}
 	return nil
+}
+
+// getSite returns the site of the server at index among the serverCount of its role, or "" in a cluster without sites. The
+// first sites get the remainder.
+func (l *layout) getSite(index, serverCount int) string {
+	for siteIndex := range l.SiteCount {
+		if index -= (serverCount + l.SiteCount - 1 - siteIndex) / l.SiteCount; index < 0 {
+			return fmt.Sprint("site-", siteIndex)
+		}
+	}
+	return ""
 }
 
 func (l *layout) countPorts() int { return 3*l.GatewayCount + 2*l.CoordinatorCount }

@@ -41,6 +41,8 @@ type S3Access struct {
 type Node struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
+	// Site is empty for a peer, and in a cluster without sites.
+	Site string `json:"site,omitempty"`
 	// PID is zero when the node is not running.
 	PID           int    `json:"pid"`
 	DataDirectory string `json:"data_directory"`

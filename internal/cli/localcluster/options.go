@@ -41,7 +41,10 @@ type Options struct {
 	// GatewayCount and CoordinatorCount default to 1.
 	GatewayCount     int
 	CoordinatorCount int
-	Peers            []PeerOptions
+	// SiteCount, unless it is zero, divides the servers of each role into the sites site-0, site-1 and so on. It may differ
+	// from the stored value.
+	SiteCount int
+	Peers     []PeerOptions
 	// Settings defaults to the result of NewDefaultSettings.
 	Settings *wire.Settings
 	// GatewayCacheBytes is the size of each gateway's cache. Zero is the gateway's default; NoGatewayCache

@@ -119,10 +119,13 @@ func (c *Cluster) adaptToDirectory(ctx context.Context) error {
 
 func (c *Cluster) waitForGateways(ctx context.Context) error {
 	return c.waitUntil(ctx, "the gateways are registered", func(context.Context) error {
-		registered := c.client.GetDirectory().GetGatewayAddresses()
-		for _, address := range c.layout.listGatewayAddresses() {
-			if !slices.Contains(registered, address) {
+		directory := c.client.GetDirectory()
+		for index, address := range c.layout.listGatewayAddresses() {
+			if !slices.Contains(directory.GetGatewayAddresses(), address) {
 				return fmt.Errorf("the directory lacks gateway %s", address)
+			}
+			if site := c.layout.getSite(index, c.layout.GatewayCount); site != "" && directory.GetSite(address) != site {
+				return fmt.Errorf("the directory lacks the site of gateway %s", address)
 			}
 		}
 		return nil

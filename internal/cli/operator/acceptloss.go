@@ -71,7 +71,7 @@ func (s *Session) AcceptLoss(ctx context.Context, options LossOptions) (*Restore
 	}
 	a := &lossAcceptance{Session: s, LossOptions: options, buckets: bucketCollector{byName: map[string]*bucketCopies{}}}
 	for index := 0; index < len(a.Coordinators) && !a.IsDryRun; index++ {
-		if err := s.waitForCoordinator(ctx, a.Coordinators[index], a.WaitTimeout); err != nil {
+		if _, err := s.waitForCoordinator(ctx, a.Coordinators[index], a.WaitTimeout); err != nil {
 			return nil, err
 		}
 	}
@@ -194,6 +194,7 @@ func (a *lossAcceptance) planEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.sites = a.stateQuery.coordinators.listSites()
 	if a.report.Directory, err = a.makeEpochDirectory(stored); err != nil {
 		return err
 	}
@@ -285,7 +286,7 @@ func (a *lossAcceptance) startEpoch(ctx context.Context) error {
 	if err := callEachAddress(directory.CoordinatorAddresses, func(address string) error { return a.commitEpoch(ctx, address, directory.Epoch) }); err != nil {
 		return err
 	}
-	err = a.waitUntil(ctx, a.WaitTimeout, func() error { return checkPlacement(directory, a.GetCoordinatorStatuses(ctx, directory)) })
+	_, err = a.waitForPlacement(ctx, directory, a.WaitTimeout)
 	if err == nil {
 		waitForLaterBallot(ctx, time.UnixMilli(request.TimeMs))
 	}

@@ -33,6 +33,15 @@ func (s Statuses) FindReplica(address string, groupID int) *wire.ReplicaStatus {
 	return nil
 }
 
+// listSites returns each coordinator's site, by address.
+func (s Statuses) listSites() map[string]string {
+	sites := map[string]string{}
+	for address, status := range s {
+		sites[address] = status.Site
+	}
+	return sites
+}
+
 // findLeaderAddress returns an empty address if no coordinator that answered leads the group.
 func (s Statuses) findLeaderAddress(groupID int) string {
 	for address := range s {
@@ -55,11 +64,12 @@ func (s *Session) getCoordinatorStatus(ctx context.Context, address string) (*wi
 	return status, nil
 }
 
-func (s *Session) waitForCoordinator(ctx context.Context, address string, timeout time.Duration) error {
-	return s.waitUntil(ctx, timeout, func() error {
-		_, err := s.getCoordinatorStatus(ctx, address)
+func (s *Session) waitForCoordinator(ctx context.Context, address string, timeout time.Duration) (status *wire.CoordinatorStatus, err error) {
+	err = s.waitUntil(ctx, timeout, func() (err error) {
+		status, err = s.getCoordinatorStatus(ctx, address)
 		return err
 	})
+	return status, err
 }
 
 // GetCoordinatorStatuses asks the directory's coordinators, those that are being removed included.
@@ -98,20 +108,14 @@ func (s *Session) ChangeCoordinators(
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkChange(ctx, directory, added, removed); err != nil {
+	request := &wire.UpdateDirectoryRequest{AddCoordinator: added, RemoveCoordinator: removed}
+	if err := s.checkChange(ctx, directory, request); err != nil {
 		return nil, fmt.Errorf("%w; nothing was changed", err)
 	}
-	if directory, err = s.UpdateDirectory(ctx, &wire.UpdateDirectoryRequest{AddCoordinator: added, RemoveCoordinator: removed}); err != nil {
+	if directory, err = s.UpdateDirectory(ctx, request); err != nil {
 		return nil, err
 	}
-	waitForPlacement := func() error {
-		err := s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) })
-		if err != nil {
-			return fmt.Errorf("%w; the change continues; keep every coordinator running, and run the command again to finish it", err)
-		}
-		return nil
-	}
-	if err := waitForPlacement(); err != nil {
+	if directory, err = s.waitForChange(ctx, directory, waitTimeout); err != nil {
 		return nil, err
 	}
 	// A released coordinator answers no more, and the directory forgets it. So the next run after an interruption needs
@@ -130,30 +134,77 @@ func (s *Session) ChangeCoordinators(
 			}
 		}
 	}
-	if err := waitForPlacement(); err != nil {
+	if directory, err = s.waitForChange(ctx, directory, waitTimeout); err != nil {
 		return nil, err
 	}
 	return directory, saveAddresses(directory.CoordinatorAddresses)
 }
 
-// checkChange refuses a change that could not finish, or that would leave a group without a running majority.
-func (s *Session) checkChange(ctx context.Context, current *wire.Directory, added, removed string) error {
+// SetReplicaCount chooses the replica count or, with zero, lets it follow the coordinators. It returns once the replicas have moved.
+func (s *Session) SetReplicaCount(ctx context.Context, count uint32, waitTimeout time.Duration) (*wire.Directory, error) {
+	directory, err := s.GetCurrentDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !directory.HasCatalogVersion(wire.CatalogVersion6) {
+		return nil, link.Errorf(link.CodeConflict, "the catalog has version %d; upgrade every coordinator first", directory.CatalogVersion)
+	}
+	request := &wire.UpdateDirectoryRequest{SetReplicaCount: &count}
+	if err := s.checkChange(ctx, directory, request); err != nil {
+		return nil, fmt.Errorf("%w; nothing was changed", err)
+	}
+	if directory, err = s.UpdateDirectory(ctx, request); err != nil {
+		return nil, err
+	}
+	return s.waitForChange(ctx, directory, waitTimeout)
+}
+
+func (s *Session) waitForChange(ctx context.Context, directory *wire.Directory, timeout time.Duration) (*wire.Directory, error) {
+	directory, err := s.waitForPlacement(ctx, directory, timeout)
+	if err != nil {
+		return nil, fmt.Errorf("%w; the change continues; keep every coordinator running, and run the command again to finish it", err)
+	}
+	return directory, nil
+}
+
+// waitForPlacement returns once the groups have the members of directory or of a later one, which it returns. The root group
+// assigns them again when it learns a coordinator's site, or raises the catalog version.
+func (s *Session) waitForPlacement(ctx context.Context, directory *wire.Directory, timeout time.Duration) (*wire.Directory, error) {
+	err := s.waitUntil(ctx, timeout, func() error {
+		statuses := s.GetCoordinatorStatuses(ctx, directory)
+		if leader := statuses.findLeaderAddress(wire.RootGroup); leader != "" {
+			latest, err := wire.WatchDirectory.Call(ctx, timeoutCaller{s.pool.Get(leader), statusTimeout}, &wire.WatchDirectoryRequest{})
+			if err == nil && latest.Epoch == directory.Epoch && latest.Version > directory.Version {
+				directory = latest
+			}
+		}
+		return checkPlacement(directory, statuses)
+	})
+	return directory, err
+}
+
+// checkChange refuses a change that could not finish, or that would leave a group without a running majority. It adds the site
+// of an added coordinator to request.
+func (s *Session) checkChange(ctx context.Context, current *wire.Directory, request *wire.UpdateDirectoryRequest) error {
+	added, removed := request.AddCoordinator, request.RemoveCoordinator
 	isResumed := slices.Contains(s.ClusterFile.CoordinatorAddresses, removed) && (added == "" || slices.Contains(current.CoordinatorAddresses, added))
 	if known := current.ListCoordinators(); removed != "" && !slices.Contains(known, removed) && !isResumed {
 		return link.Errorf(link.CodeNotFound, "%s is not a coordinator; the coordinators are %v", removed, known)
 	}
-	next := proto.CloneOf(current)
-	next.CoordinatorAddresses = slices.DeleteFunc(next.CoordinatorAddresses, func(address string) bool { return address == removed })
-	if added != "" && !slices.Contains(next.CoordinatorAddresses, added) {
-		next.CoordinatorAddresses = append(next.CoordinatorAddresses, added)
-	}
-	if err := next.AssignGroups(); err != nil {
-		return link.Errorf(link.CodeConflict, "%v; use holdfast coordinators replace", err)
-	}
 	if added != "" {
-		if err := s.waitForCoordinator(ctx, added, electionTimeout); err != nil {
+		status, err := s.waitForCoordinator(ctx, added, electionTimeout)
+		if err != nil {
 			return fmt.Errorf("%w; start it first", err)
 		}
+		request.SetSites = map[string]string{added: status.Site}
+	}
+	next := proto.CloneOf(current)
+	if err := next.ApplyAssignmentChanges(request); err != nil && removed != "" {
+		return link.Errorf(link.CodeConflict, "%v; use holdfast coordinators replace, or first holdfast settings replicas", err)
+	} else if err != nil {
+		return link.Errorf(link.CodeConflict, "%v", err)
+	}
+	if added != "" {
 		// The dry run fails if the coordinator advertises another address, or has the data of another epoch.
 		if _, err := wire.Bootstrap.Call(ctx, s.getServer(added), &wire.BootstrapRequest{Directory: next, DryRun: true, DialedAddress: added}); err != nil {
 			return err

@@ -30,6 +30,9 @@ type RestoreOptions struct {
 	WaitTimeout time.Duration
 	// IsDryRun ends the restore before its first change.
 	IsDryRun bool
+
+	// sites has those of the coordinators that answer. The root group records the others later.
+	sites map[string]string
 }
 
 // RestoreReport describes a restored cluster.
@@ -72,6 +75,7 @@ func (s *Session) Restore(ctx context.Context, options RestoreOptions) (*Restore
 		return nil, fmt.Errorf("%w; nothing was changed; start the gateways and log stores, and name one with --log-stores, "+
 			"or continue without the latest changes with --accept-loss", err)
 	}
+	options.sites = found.coordinators.listSites()
 	next, err := planDirectory(stored, options)
 	if err != nil {
 		return nil, err
@@ -135,6 +139,9 @@ func checkFormerCoordinators(statuses Statuses, coordinators []string) error {
 // numbers of copies rise, because the records depend on the other settings.
 func planDirectory(stored *wire.Directory, options RestoreOptions) (*wire.Directory, error) {
 	directory, edited := proto.CloneOf(stored), proto.CloneOf(stored.Settings)
+	if !stored.HasCatalogVersion(wire.CatalogVersion6) {
+		edited.ReplicasFollowCoordinators = stored.ShouldReplicasFollow()
+	}
 	edited.ReplicaCount = max(edited.ReplicaCount, stored.IntendedReplicaCount)
 	intended := proto.CloneOf(edited)
 	edited.ReplicaCount = min(edited.ReplicaCount, uint32(len(options.Coordinators)-1)|1)
@@ -149,10 +156,16 @@ func planDirectory(stored *wire.Directory, options RestoreOptions) (*wire.Direct
 		directory.IntendedReplicaCount = intended.ReplicaCount
 	}
 	directory.Settings.RaiseCopyCounts(edited)
+	directory.Settings.ReplicasFollowCoordinators = edited.ReplicasFollowCoordinators
+	directory.SetSites(options.sites)
+	// The same coordinators also need an assignment, if their sites have changed or the replicas begin to follow them.
 	if err := directory.ReplaceCoordinators(options.Coordinators, edited.ReplicaCount); err != nil {
 		return nil, link.Errorf(link.CodeInvalid, "%v", err)
+	} else if err := directory.AssignGroups(); err != nil {
+		return nil, link.Errorf(link.CodeInvalid, "%v", err)
 	}
-	if !proto.Equal(directory.Settings, edited) {
+	directory.PruneSites()
+	if edited.ReplicaCount = directory.Settings.ReplicaCount; !proto.Equal(directory.Settings, edited) {
 		return nil, link.Errorf(link.CodeInvalid, "only the replica count can differ from the stored settings {%v}, and target, spare and floor can be higher", stored.Settings)
 	}
 	return directory, nil
@@ -161,7 +174,7 @@ func planDirectory(stored *wire.Directory, options RestoreOptions) (*wire.Direct
 // checkCoordinators returns nil if the directory's coordinators run and can take its groups.
 func (s *Session) checkCoordinators(ctx context.Context, directory *wire.Directory, waitTimeout time.Duration, replacesReplicas bool) error {
 	for _, address := range directory.CoordinatorAddresses {
-		if err := s.waitForCoordinator(ctx, address, waitTimeout); err != nil {
+		if _, err := s.waitForCoordinator(ctx, address, waitTimeout); err != nil {
 			return err
 		}
 		if err := wire.CheckProgramVersion(ctx, s.getServer(address), address, wire.CurrentCatalogVersion); err != nil {
@@ -183,8 +196,12 @@ func (s *Session) restoreGroups(ctx context.Context, found *stateQuery, next *wi
 		return nil, err
 	}
 	change := &wire.UpdateDirectoryRequest{
-		ReplaceCoordinators: &wire.CoordinatorSet{Addresses: next.CoordinatorAddresses, ReplicaCount: next.Settings.ReplicaCount, IntendedReplicaCount: next.IntendedReplicaCount},
-		RaiseRedundancy:     &wire.Redundancy{Target: &next.Settings.Target, Spare: &next.Settings.Spare, Floor: &next.Settings.Floor},
+		ReplaceCoordinators: &wire.CoordinatorSet{
+			Addresses: next.CoordinatorAddresses, ReplicaCount: next.Settings.ReplicaCount, IntendedReplicaCount: next.IntendedReplicaCount,
+			ReplicasFollowCoordinators: next.Settings.ReplicasFollowCoordinators,
+		},
+		SetSites:        found.coordinators.listSites(),
+		RaiseRedundancy: &wire.Redundancy{Target: &next.Settings.Target, Spare: &next.Settings.Spare, Floor: &next.Settings.Floor},
 	}
 	err = s.waitUntil(ctx, s.timeout, func() (err error) {
 		leader := s.GetCoordinatorStatuses(ctx, next).findLeaderAddress(wire.RootGroup)
@@ -206,7 +223,7 @@ func (s *Session) restoreGroups(ctx context.Context, found *stateQuery, next *wi
 	if err != nil {
 		return nil, err
 	}
-	return directory, s.waitUntil(ctx, waitTimeout, func() error { return checkPlacement(directory, s.GetCoordinatorStatuses(ctx, directory)) })
+	return s.waitForPlacement(ctx, directory, waitTimeout)
 }
 
 // restoreGroup returns once a group has a confirmed leader. A surviving voter ignores the request while it still counts on the

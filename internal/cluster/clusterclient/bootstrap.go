@@ -1,6 +1,7 @@
 package clusterclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,14 @@ func Bootstrap(
 	if err != nil {
 		return err
 	}
+	for _, address := range addresses {
+		if err := wire.CheckProgramVersion(ctx, retryingCaller{pool.Get(address)}, address, cmp.Or(existing, directory).CatalogVersion); err != nil {
+			return err
+		}
+	}
+	if err := assignBySite(ctx, pool, directory); err != nil {
+		return err
+	}
 	hasCredential := true
 	if existing != nil {
 		hasCredential = slices.ContainsFunc(existing.Credentials, func(other *wire.Credential) bool {
@@ -43,7 +52,7 @@ func Bootstrap(
 		})
 		existingAddresses := slices.Sorted(slices.Values(existing.CoordinatorAddresses))
 		switch {
-		case !proto.Equal(existing.Settings, settings) || !slices.Equal(existingAddresses, addresses):
+		case !proto.Equal(existing.Settings, directory.Settings) || !slices.Equal(existingAddresses, addresses):
 			return link.Errorf(link.CodeConflict, "the cluster is already initialized with coordinators %v and settings {%v}",
 				existingAddresses, existing.Settings)
 		case existing.Version > 1 && hasCredential:
@@ -53,11 +62,6 @@ func Bootstrap(
 				existing.Version)
 		}
 		directory = existing
-	}
-	for _, address := range addresses {
-		if err := wire.CheckProgramVersion(ctx, retryingCaller{pool.Get(address)}, address, directory.CatalogVersion); err != nil {
-			return err
-		}
 	}
 	for _, isDryRun := range []bool{true, false} {
 		for _, address := range addresses {
@@ -77,6 +81,19 @@ func Bootstrap(
 		return fmt.Errorf("add the credential to the resumed cluster: %w", err)
 	}
 	return nil
+}
+
+// assignBySite gives a new directory the coordinators' sites, so that no replica has to move afterwards.
+func assignBySite(ctx context.Context, pool *link.Pool, directory *wire.Directory) error {
+	for _, address := range directory.CoordinatorAddresses {
+		status, err := wire.GetCoordinatorStatus.Call(ctx, retryingCaller{pool.Get(address)}, &wire.Empty{})
+		if err != nil {
+			return fmt.Errorf("ask coordinator %s for its site: %w", address, err)
+		}
+		directory.SetSites(map[string]string{address: status.Site})
+	}
+	directory.Groups = nil
+	return directory.AssignGroups()
 }
 
 // findExistingDirectory asks every coordinator and returns the newest directory, or nil when none has one.

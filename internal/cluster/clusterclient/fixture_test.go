@@ -57,6 +57,9 @@ func startCluster(t testing.TB, coordinatorCount int, replicaCount uint32) *test
 		m := &mockCoordinator{Proxy: livenesstest.NewProxy(t), cluster: c, mux: link.NewMux(), release: make(chan struct{})}
 		wire.WatchDirectory.Handle(m.mux, m.watchDirectory)
 		wire.HandleProgramVersion(m.mux)
+		wire.GetCoordinatorStatus.Handle(m.mux, func(context.Context, *wire.Empty) (*wire.CoordinatorStatus, error) {
+			return &wire.CoordinatorStatus{}, nil
+		})
 		wire.Bootstrap.Handle(m.mux, m.bootstrap)
 		wire.UpdateDirectory.Handle(m.mux, m.updateDirectory)
 		wire.DeleteFile.Handle(m.mux, m.deleteFile)

@@ -69,15 +69,15 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 			return reject(link.CodeInvalid, "%v", err)
 		}
 	}
-	next.CoordinatorAddresses = editList(next.CoordinatorAddresses, request.AddCoordinator, request.RemoveCoordinator)
-	if !slices.Equal(next.CoordinatorAddresses, t.directory.CoordinatorAddresses) {
-		if err := next.AssignGroups(); err != nil {
-			return reject(link.CodeInvalid, "%v", err)
-		}
+	if err := next.ApplyAssignmentChanges(request); err != nil {
+		return reject(link.CodeInvalid, "%v", err)
 	}
 	if set := request.ReplaceCoordinators; set != nil {
 		if next.HasCatalogVersion(wire.CatalogVersion5) {
 			next.IntendedReplicaCount = set.IntendedReplicaCount
+		}
+		if next.HasCatalogVersion(wire.CatalogVersion6) {
+			next.Settings.ReplicasFollowCoordinators = set.ReplicasFollowCoordinators
 		}
 		if err := next.ReplaceCoordinators(set.Addresses, set.ReplicaCount); err != nil {
 			return reject(link.CodeInvalid, "%v", err)
@@ -116,6 +116,7 @@ func (t *rootTransaction) applyUpdate(request *wire.UpdateDirectoryRequest) Resu
 		}
 		next.Clock = request.Clock
 	}
+	next.PruneSites()
 	assignRegistrationIDs(next, t.directory, request.OperationId)
 	return t.replaceDirectory(next)
 }
@@ -139,6 +140,14 @@ func raiseRedundancy(settings *wire.Settings, request *wire.Redundancy) error {
 
 func (t *rootTransaction) raiseCatalogVersion(version uint32) Result {
 	next := proto.CloneOf(t.directory)
+	if version >= wire.CatalogVersion6 && !next.HasCatalogVersion(wire.CatalogVersion6) && next.Settings != nil {
+		next.Settings.ReplicasFollowCoordinators = next.ShouldReplicasFollow()
+		if next.Settings.ReplicasFollowCoordinators && next.Settings.ReplicaCount < wire.ChooseReplicaCount(len(next.CoordinatorAddresses)) {
+			if err := next.AssignGroups(); err != nil {
+				return reject(link.CodeInternal, "%v", err)
+			}
+		}
+	}
 	next.CatalogVersion, t.meta.FormatVersion = max(next.CatalogVersion, version), max(t.meta.FormatVersion, version)
 	return t.replaceDirectory(next)
 }

@@ -73,7 +73,9 @@ type Config struct {
 	LinkAddress string
 	// AdvertiseAddress is the host:port that they dial, and the gateway's identity. The default is LinkAddress.
 	AdvertiseAddress string
-	HTTPAddress      string
+	// Site, if not empty, names the servers that can fail together with this one.
+	Site        string
+	HTTPAddress string
 	// PublicURL is redirect.Config.PublicURL. It saves most of the bytes between gateways, but is empty by default because only the
 	// operator knows it. Set it if browsers can reach each gateway; see journal/redirects.md.
 	PublicURL string
@@ -184,7 +186,8 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	defer pool.Close()
 	mux := link.NewMux()
 	logStore, err := storehost.Start(storehost.Config{
-		DataDirectory: config.DataDirectory, AdvertiseAddress: config.AdvertiseAddress, Cluster: config.Cluster, Logger: config.Logger,
+		DataDirectory: config.DataDirectory, AdvertiseAddress: config.AdvertiseAddress, Site: config.Site,
+		Cluster: config.Cluster, Logger: config.Logger,
 	}, pool, mux)
 	if err != nil {
 		return err
@@ -231,6 +234,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	d.files = files
 	files.RegisterHandlers(mux)
 	d.reachability = d.newReachabilityMonitor()
+	logStore.SetGatewayCheck(d.checkHealth)
 	wire.GetReachability.Handle(mux, d.reachability.ServeRequest)
 	d.registrar.start(func(directory *wire.Directory, registration locate.Registration) {
 		files.SetRegistration(registration)

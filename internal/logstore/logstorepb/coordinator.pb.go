@@ -38,8 +38,12 @@ type Announcement struct {
 	GroupIds []uint32 `protobuf:"varint,190,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	// The addresses that the store's directory had before. They may still lead to it.
 	FormerAddresses []string `protobuf:"bytes,460,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The server's --site.
+	Site string `protobuf:"bytes,570,opt,name=site,proto3" json:"site,omitempty"`
+	// The store's gateway answers /healthz with 503.
+	IsGatewayUnready bool `protobuf:"varint,571,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -112,6 +116,20 @@ func (x *Announcement) GetFormerAddresses() []string {
 		return x.FormerAddresses
 	}
 	return nil
+}
+
+func (x *Announcement) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Announcement) GetIsGatewayUnready() bool {
+	if x != nil {
+		return x.IsGatewayUnready
+	}
+	return false
 }
 
 type AnnouncementResponse struct {
@@ -365,11 +383,16 @@ type StatusResponse struct {
 	// The stores that are announcing themselves.
 	Announcements []*Announcement `protobuf:"bytes,2,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	// From the coordinator's directory, which may be old.
-	GroupCount           uint32   `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	CoordinatorAddresses []string `protobuf:"bytes,4,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
-	IsTrial              bool     `protobuf:"varint,5,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	GroupCount           uint32            `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	CoordinatorAddresses []string          `protobuf:"bytes,4,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
+	IsTrial              bool              `protobuf:"varint,5,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
+	ServerSites          map[string]string `protobuf:"bytes,570,rep,name=server_sites,json=serverSites,proto3" json:"server_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The registered gateways.
+	GatewayAddresses []string `protobuf:"bytes,571,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
+	// The coordinator could lead no group yet, because it is loading the uptime history.
+	IsStarting    bool `protobuf:"varint,572,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -437,6 +460,27 @@ func (x *StatusResponse) GetIsTrial() bool {
 	return false
 }
 
+func (x *StatusResponse) GetServerSites() map[string]string {
+	if x != nil {
+		return x.ServerSites
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetGatewayAddresses() []string {
+	if x != nil {
+		return x.GatewayAddresses
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
+}
+
 type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -449,7 +493,11 @@ type ReplicaStatus struct {
 	WaitReason   string         `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	HaltReason   string         `protobuf:"bytes,8,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// A change of stores is unfinished, so the previous ones are needed too.
-	IsChanging    bool `protobuf:"varint,9,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"`
+	IsChanging bool `protobuf:"varint,9,opt,name=is_changing,json=isChanging,proto3" json:"is_changing,omitempty"`
+	// The replica is empty, recovering or lagging, follows no leader, or has a storage fault.
+	IsBehind bool `protobuf:"varint,570,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	// The directory names other voters.
+	IsMoving      bool `protobuf:"varint,571,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +591,20 @@ func (x *ReplicaStatus) GetHaltReason() string {
 func (x *ReplicaStatus) GetIsChanging() bool {
 	if x != nil {
 		return x.IsChanging
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsBehind() bool {
+	if x != nil {
+		return x.IsBehind
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsMoving() bool {
+	if x != nil {
+		return x.IsMoving
 	}
 	return false
 }
@@ -691,7 +753,7 @@ var File_logstore_coordinator_proto protoreflect.FileDescriptor
 
 const file_logstore_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\xce\x01\n" +
+	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\x92\x02\n" +
 	"\fAnnouncement\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -699,7 +761,9 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\ris_standalone\x18\x03 \x01(\bR\fisStandalone\x12\x14\n" +
 	"\x05fault\x18\x04 \x01(\tR\x05fault\x12\x1c\n" +
 	"\tgroup_ids\x18\xbe\x01 \x03(\rR\bgroupIds\x12*\n" +
-	"\x10former_addresses\x18\xcc\x03 \x03(\tR\x0fformerAddresses\"K\n" +
+	"\x10former_addresses\x18\xcc\x03 \x03(\tR\x0fformerAddresses\x12\x13\n" +
+	"\x04site\x18\xba\x04 \x01(\tR\x04site\x12-\n" +
+	"\x12is_gateway_unready\x18\xbb\x04 \x01(\bR\x10isGatewayUnready\"K\n" +
 	"\x14AnnouncementResponse\x123\n" +
 	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses\"R\n" +
 	"\rRetireRequest\x12\x1c\n" +
@@ -708,14 +772,21 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\x0eRetireResponse\"\x0f\n" +
 	"\rRefillRequest\"\x10\n" +
 	"\x0eRefillResponse\"\x0f\n" +
-	"\rStatusRequest\"\x86\x02\n" +
+	"\rStatusRequest\"\xee\x03\n" +
 	"\x0eStatusResponse\x12<\n" +
 	"\breplicas\x18\x01 \x03(\v2 .holdfast.logstore.ReplicaStatusR\breplicas\x12E\n" +
 	"\rannouncements\x18\x02 \x03(\v2\x1f.holdfast.logstore.AnnouncementR\rannouncements\x12\x1f\n" +
 	"\vgroup_count\x18\x03 \x01(\rR\n" +
 	"groupCount\x123\n" +
 	"\x15coordinator_addresses\x18\x04 \x03(\tR\x14coordinatorAddresses\x12\x19\n" +
-	"\bis_trial\x18\x05 \x01(\bR\aisTrial\"\xb3\x02\n" +
+	"\bis_trial\x18\x05 \x01(\bR\aisTrial\x12V\n" +
+	"\fserver_sites\x18\xba\x04 \x03(\v22.holdfast.logstore.StatusResponse.ServerSitesEntryR\vserverSites\x12,\n" +
+	"\x11gateway_addresses\x18\xbb\x04 \x03(\tR\x10gatewayAddresses\x12 \n" +
+	"\vis_starting\x18\xbc\x04 \x01(\bR\n" +
+	"isStarting\x1a>\n" +
+	"\x10ServerSitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x02\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -728,7 +799,9 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\vhalt_reason\x18\b \x01(\tR\n" +
 	"haltReason\x12\x1f\n" +
 	"\vis_changing\x18\t \x01(\bR\n" +
-	"isChanging\"\xbd\x01\n" +
+	"isChanging\x12\x1c\n" +
+	"\tis_behind\x18\xba\x04 \x01(\bR\bisBehind\x12\x1c\n" +
+	"\tis_moving\x18\xbb\x04 \x01(\bR\bisMoving\"\xbd\x01\n" +
 	"\vStoreStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
@@ -756,7 +829,7 @@ func file_logstore_coordinator_proto_rawDescGZIP() []byte {
 	return file_logstore_coordinator_proto_rawDescData
 }
 
-var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_logstore_coordinator_proto_goTypes = []any{
 	(*Announcement)(nil),          // 0: holdfast.logstore.Announcement
 	(*AnnouncementResponse)(nil),  // 1: holdfast.logstore.AnnouncementResponse
@@ -769,16 +842,18 @@ var file_logstore_coordinator_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),         // 8: holdfast.logstore.ReplicaStatus
 	(*StoreStatus)(nil),           // 9: holdfast.logstore.StoreStatus
 	(*ReadReplicaLogRequest)(nil), // 10: holdfast.logstore.ReadReplicaLogRequest
+	nil,                           // 11: holdfast.logstore.StatusResponse.ServerSitesEntry
 }
 var file_logstore_coordinator_proto_depIdxs = []int32{
-	8, // 0: holdfast.logstore.StatusResponse.replicas:type_name -> holdfast.logstore.ReplicaStatus
-	0, // 1: holdfast.logstore.StatusResponse.announcements:type_name -> holdfast.logstore.Announcement
-	9, // 2: holdfast.logstore.ReplicaStatus.stores:type_name -> holdfast.logstore.StoreStatus
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8,  // 0: holdfast.logstore.StatusResponse.replicas:type_name -> holdfast.logstore.ReplicaStatus
+	0,  // 1: holdfast.logstore.StatusResponse.announcements:type_name -> holdfast.logstore.Announcement
+	11, // 2: holdfast.logstore.StatusResponse.server_sites:type_name -> holdfast.logstore.StatusResponse.ServerSitesEntry
+	9,  // 3: holdfast.logstore.ReplicaStatus.stores:type_name -> holdfast.logstore.StoreStatus
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_logstore_coordinator_proto_init() }
@@ -792,7 +867,7 @@ func file_logstore_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logstore_coordinator_proto_rawDesc), len(file_logstore_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

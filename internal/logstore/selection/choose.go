@@ -5,6 +5,7 @@ package selection
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -30,7 +31,9 @@ const (
 
 // Candidate is a store that a group could use.
 type Candidate struct {
-	Address      string
+	Address string
+	// Site is empty for a store that shares a site with no other.
+	Site         string
 	IsStandalone bool
 	Health       Health
 }
@@ -39,10 +42,12 @@ type Candidate struct {
 type Group struct {
 	ID             uint32
 	Voters, Stores []string
+	// PrimarySite is the site that has most of the voters, or empty. The group cannot survive its loss anyway.
+	PrimarySite string
 }
 
 type rankedCandidate struct {
-	address string
+	Candidate
 	// A lower rank is better.
 	rank []byte
 }
@@ -54,28 +59,46 @@ func ChooseStores(group Group, candidates []Candidate) []string {
 	for _, candidate := range candidates {
 		isAvailable, isCurrent := candidate.Health == Started || candidate.Health == Settled, slices.Contains(group.Stores, candidate.Address)
 		if isAvailable || isCurrent && candidate.Health != Retired {
-			ranked = append(ranked, rankedCandidate{candidate.Address, computeRank(group, candidate, isCurrent)})
+			ranked = append(ranked, rankedCandidate{candidate, computeRank(group, candidate, isCurrent)})
 		}
 	}
-	slices.SortFunc(ranked, func(a, b rankedCandidate) int { return bytes.Compare(a.rank, b.rank) })
 	// A host with two of three stores would stop the group by failing alone. With a single host, that cannot be avoided.
-	isSingleHost := !slices.ContainsFunc(ranked, func(other rankedCandidate) bool { return !logstore.SharesHost(other.address, ranked[0].address) })
+	isSingleHost := !slices.ContainsFunc(ranked, func(other rankedCandidate) bool { return !logstore.SharesHost(other.Address, ranked[0].Address) })
 	var chosen []string
-	for _, candidate := range ranked {
-		if len(chosen) < logstore.MaxStoreCount && (isSingleHost || !logstore.SharesHost(candidate.address, chosen...)) {
-			chosen = append(chosen, candidate.address)
-		}
+	for chosenCounts := map[string]int{}; len(chosen) < logstore.MaxStoreCount && len(ranked) > 0; {
+		best := slices.MinFunc(ranked, func(a, b rankedCandidate) int {
+			return cmp.Or(cmp.Compare(computeSiteRank(a.Candidate, chosenCounts), computeSiteRank(b.Candidate, chosenCounts)), bytes.Compare(a.rank, b.rank))
+		})
+		chosen = append(chosen, best.Address)
+		chosenCounts[best.Site]++
+		ranked = slices.DeleteFunc(ranked, func(other rankedCandidate) bool {
+			return other.Address == best.Address || !isSingleHost && logstore.SharesHost(other.Address, best.Address)
+		})
 	}
 	slices.Sort(chosen)
 	return chosen
+}
+
+// computeSiteRank takes precedence over computeRank. So a lost store is replaced only within its site or in one that the group
+// lacks: otherwise each long outage of a site would give another one a write quorum, whose loss would then stop the group.
+func computeSiteRank(candidate Candidate, chosenCounts map[string]int) int {
+	switch {
+	case candidate.Health == Absent: // A restart moves nothing.
+		return -1
+	case candidate.Site != "":
+		return chosenCounts[candidate.Site]
+	case candidate.Health == Lost:
+		return logstore.MaxStoreCount
+	}
+	return 0
 }
 
 // computeRank ends with a rendezvous hash, which spreads the groups over equal stores without any shared state.
 func computeRank(group Group, candidate Candidate, isCurrent bool) []byte {
 	var rank []byte
 	for _, isWorse := range []bool{
-		candidate.Health != Absent, // A restart moves nothing.
 		candidate.Health == Lost,
+		group.PrimarySite != "" && candidate.Site != group.PrimarySite,
 		logstore.SharesHost(candidate.Address, group.Voters...),
 		!candidate.IsStandalone,
 		candidate.Health == Started && !isCurrent,

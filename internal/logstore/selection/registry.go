@@ -157,13 +157,21 @@ func (r *Registry) ListAnnouncements(now time.Time) (announcements []*logstorepb
 }
 
 // CompareStandalone returns a running standalone store that recorded lacks, and one of recorded that has been silent for
-// ReplacementTimeout or is no longer standalone. Either may be empty.
-func (r *Registry) CompareStandalone(recorded []string, now time.Time) (added, removed string) {
+// ReplacementTimeout or is no longer standalone. Either may be empty. The stores of a silent site stay until they are
+// retired, because the groups that wait for that site need their entries in recordedSites.
+func (r *Registry) CompareStandalone(recorded []string, recordedSites map[string]string, now time.Time) (added, removed string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	isSiteRunning := map[string]bool{"": true}
+	for _, store := range r.records {
+		if store.isAnnouncing(now) {
+			isSiteRunning[store.announcement.Site] = true
+		}
+	}
 	for _, address := range recorded {
 		store := r.getRecord(address, now)
-		if isRunning := store.isAnnouncing(now); isRunning && !store.announcement.IsStandalone || !isRunning && now.Sub(store.availableAt) >= ReplacementTimeout {
+		isGone := now.Sub(store.availableAt) >= ReplacementTimeout && (isSiteRunning[recordedSites[address]] || store.isRetired)
+		if isRunning := store.isAnnouncing(now); isRunning && !store.announcement.IsStandalone || !isRunning && isGone {
 			removed = max(removed, address)
 		}
 	}
@@ -175,15 +183,19 @@ func (r *Registry) CompareStandalone(recorded []string, now time.Time) (added, r
 	return added, removed
 }
 
-// ListCandidates returns the argument of ChooseStores.
-func (r *Registry) ListCandidates(group Group, now time.Time) (candidates []Candidate) {
+// ListCandidates returns the argument of ChooseStores. recordedSites applies to the stores that have not announced themselves.
+func (r *Registry) ListCandidates(group Group, recordedSites map[string]string, now time.Time) (candidates []Candidate) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, address := range group.Stores {
 		r.getRecord(address, now)
 	}
 	for address, store := range r.records {
-		candidates = append(candidates, Candidate{address, store.announcement.GetIsStandalone(), store.getHealth(group.ID, now)})
+		candidate := Candidate{Address: address, Site: recordedSites[address], Health: store.getHealth(group.ID, now)}
+		if store.announcement != nil {
+			candidate.Site, candidate.IsStandalone = store.announcement.Site, store.announcement.IsStandalone
+		}
+		candidates = append(candidates, candidate)
 	}
 	return candidates
 }

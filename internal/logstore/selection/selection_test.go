@@ -46,7 +46,8 @@ type simulation struct {
 	groups   []Group
 	running  map[string]*logstorepb.Announcement
 	// failing is a store that announces itself, but takes no entries.
-	failing string
+	failing       string
+	recordedSites map[string]string
 }
 
 func newSimulation(groupCount, storeCount int) *simulation {
@@ -72,7 +73,7 @@ func (s *simulation) advanceTime(duration time.Duration) (fillCount int) {
 			s.registry.RecordAnnouncement(announcement, s.now)
 		}
 		for index, group := range s.groups {
-			s.groups[index].Stores = ChooseStores(group, s.registry.ListCandidates(group, s.now))
+			s.groups[index].Stores = ChooseStores(group, s.registry.ListCandidates(group, s.recordedSites, s.now))
 			for _, address := range s.groups[index].Stores {
 				if s.registry.RecordReplication(group.ID, address, address == s.failing, s.now); !slices.Contains(group.Stores, address) {
 					fillCount++
@@ -177,7 +178,7 @@ func TestCompareStandalone(t *testing.T) {
 	s := newSimulation(0, 1)
 	requireChange := func(recorded []string, expectedAdded, expectedRemoved string) {
 		t.Helper()
-		if added, removed := s.registry.CompareStandalone(recorded, s.now); added != expectedAdded || removed != expectedRemoved {
+		if added, removed := s.registry.CompareStandalone(recorded, s.recordedSites, s.now); added != expectedAdded || removed != expectedRemoved {
 			t.Errorf("for %v, added is %q and removed is %q; expected %q and %q", recorded, added, removed, expectedAdded, expectedRemoved)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
@@ -30,6 +31,7 @@ type Config struct {
 	// DataDirectory is that of the process.
 	DataDirectory    string
 	AdvertiseAddress string
+	Site             string
 	Cluster          *identity.ClusterFile
 	Logger           *slog.Logger
 
@@ -47,6 +49,7 @@ type Host struct {
 	announcers sync.WaitGroup
 	// formerAddresses may still lead to this store, which must not count once for each.
 	formerAddresses []string
+	checkGateway    atomic.Pointer[func() error]
 
 	mutex                sync.Mutex
 	coordinatorAddresses []string
@@ -83,6 +86,9 @@ func (h *Host) Close() {
 	h.Store.Close()
 }
 
+// SetGatewayCheck makes the announcements report the store's gateway as ready while check returns nil.
+func (h *Host) SetGatewayCheck(check func() error) { h.checkGateway.Store(&check) }
+
 // AddCoordinators announces the store to addresses too. None is ever dropped, because any list of coordinators may be old.
 func (h *Host) AddCoordinators(addresses []string) {
 	h.mutex.Lock()
@@ -99,7 +105,10 @@ func (h *Host) announceRepeatedly(coordinatorAddress string) {
 	for h.ctx.Err() == nil {
 		announcement := &logstorepb.Announcement{
 			Address: h.config.AdvertiseAddress, InstanceId: h.instanceID, IsStandalone: h.config.isStandalone, GroupIds: h.ListFilledGroups(),
-			FormerAddresses: h.formerAddresses,
+			FormerAddresses: h.formerAddresses, Site: h.config.Site,
+		}
+		if check := h.checkGateway.Load(); !h.config.isStandalone {
+			announcement.IsGatewayUnready = check == nil || (*check)() != nil
 		}
 		if fault := h.GetFault(); fault != nil {
 			announcement.Fault = fault.Error()

@@ -105,9 +105,11 @@ type Settings struct {
 	// It is absent, and so false, in a cluster that an earlier release created.
 	IsTrial *bool `protobuf:"varint,110,opt,name=is_trial,json=isTrial,proto3,oneof" json:"is_trial,omitempty"`
 	// How long a deleted or overwritten object is kept, in real time. Absent means 30 days.
-	RetentionMs   *int64 `protobuf:"varint,150,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetentionMs *int64 `protobuf:"varint,150,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	// No operator has chosen replica_count, so it changes with the coordinators. It needs catalog version 6.
+	ReplicasFollowCoordinators bool `protobuf:"varint,570,opt,name=replicas_follow_coordinators,json=replicasFollowCoordinators,proto3" json:"replicas_follow_coordinators,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -215,6 +217,13 @@ func (x *Settings) GetRetentionMs() int64 {
 		return *x.RetentionMs
 	}
 	return 0
+}
+
+func (x *Settings) GetReplicasFollowCoordinators() bool {
+	if x != nil {
+		return x.ReplicasFollowCoordinators
+	}
+	return false
 }
 
 // Clock maps real time to policy time: policy_ms + (now - real_ms) * scale, in Unix milliseconds.
@@ -326,6 +335,8 @@ type Directory struct {
 	// The settings.replica_count that a restore has lowered for lack of coordinators, or zero. Added coordinators raise the
 	// setting up to it. It needs catalog version 5.
 	IntendedReplicaCount uint32 `protobuf:"varint,780,opt,name=intended_replica_count,json=intendedReplicaCount,proto3" json:"intended_replica_count,omitempty"`
+	// By the address of a coordinator, gateway or standalone log store that has a site. It needs catalog version 6.
+	ServerSites map[string]string `protobuf:"bytes,570,rep,name=server_sites,json=serverSites,proto3" json:"server_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Replaces settings.retention_ms for the buckets with these names, which need not exist.
 	BucketRetentionMs map[string]int64 `protobuf:"bytes,150,rep,name=bucket_retention_ms,json=bucketRetentionMs,proto3" json:"bucket_retention_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The most that BucketUsage may sum to, for the buckets with these names, which need not exist.
@@ -537,6 +548,13 @@ func (x *Directory) GetIntendedReplicaCount() uint32 {
 		return x.IntendedReplicaCount
 	}
 	return 0
+}
+
+func (x *Directory) GetServerSites() map[string]string {
+	if x != nil {
+		return x.ServerSites
+	}
+	return nil
 }
 
 func (x *Directory) GetBucketRetentionMs() map[string]int64 {
@@ -1004,12 +1022,16 @@ type UpdateDirectoryRequest struct {
 	// The coordinators after a restore. The former ones are forgotten without a move of their replicas.
 	ReplaceCoordinators *CoordinatorSet `protobuf:"bytes,131,opt,name=replace_coordinators,json=replaceCoordinators,proto3" json:"replace_coordinators,omitempty"`
 	// These two edit Directory.log_store_addresses. They need catalog version 5.
-	AddLogStore    string           `protobuf:"bytes,460,opt,name=add_log_store,json=addLogStore,proto3" json:"add_log_store,omitempty"`
-	RemoveLogStore string           `protobuf:"bytes,461,opt,name=remove_log_store,json=removeLogStore,proto3" json:"remove_log_store,omitempty"`
-	SetRetention   *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
-	SetQuota       *QuotaChange     `protobuf:"bytes,240,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	AddLogStore    string `protobuf:"bytes,460,opt,name=add_log_store,json=addLogStore,proto3" json:"add_log_store,omitempty"`
+	RemoveLogStore string `protobuf:"bytes,461,opt,name=remove_log_store,json=removeLogStore,proto3" json:"remove_log_store,omitempty"`
+	// Edits Directory.server_sites; an empty value removes an entry. It needs catalog version 6.
+	SetSites map[string]string `protobuf:"bytes,570,rep,name=set_sites,json=setSites,proto3" json:"set_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The new Settings.replica_count, or zero to let it follow the coordinators. It needs catalog version 6.
+	SetReplicaCount *uint32          `protobuf:"varint,571,opt,name=set_replica_count,json=setReplicaCount,proto3,oneof" json:"set_replica_count,omitempty"`
+	SetRetention    *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
+	SetQuota        *QuotaChange     `protobuf:"bytes,240,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -1224,6 +1246,20 @@ func (x *UpdateDirectoryRequest) GetRemoveLogStore() string {
 	return ""
 }
 
+func (x *UpdateDirectoryRequest) GetSetSites() map[string]string {
+	if x != nil {
+		return x.SetSites
+	}
+	return nil
+}
+
+func (x *UpdateDirectoryRequest) GetSetReplicaCount() uint32 {
+	if x != nil && x.SetReplicaCount != nil {
+		return *x.SetReplicaCount
+	}
+	return 0
+}
+
 func (x *UpdateDirectoryRequest) GetSetRetention() *RetentionChange {
 	if x != nil {
 		return x.SetRetention
@@ -1352,8 +1388,10 @@ type CoordinatorSet struct {
 	ReplicaCount uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// As in Directory.
 	IntendedReplicaCount uint32 `protobuf:"varint,780,opt,name=intended_replica_count,json=intendedReplicaCount,proto3" json:"intended_replica_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// As in Settings.
+	ReplicasFollowCoordinators bool `protobuf:"varint,570,opt,name=replicas_follow_coordinators,json=replicasFollowCoordinators,proto3" json:"replicas_follow_coordinators,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *CoordinatorSet) Reset() {
@@ -1405,6 +1443,13 @@ func (x *CoordinatorSet) GetIntendedReplicaCount() uint32 {
 		return x.IntendedReplicaCount
 	}
 	return 0
+}
+
+func (x *CoordinatorSet) GetReplicasFollowCoordinators() bool {
+	if x != nil {
+		return x.ReplicasFollowCoordinators
+	}
+	return false
 }
 
 // Redundancy has new values for these fields of Settings. An absent field keeps its value, and a lower one is refused.
@@ -1796,7 +1841,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\x1a\x0fwire/peer.proto\"\xa3\x03\n" +
+	"\x14wire/directory.proto\x12\rholdfast.wire\x1a\x16wire/incarnation.proto\x1a\x0fwire/peer.proto\"\xe6\x03\n" +
 	"\bSettings\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
@@ -1809,13 +1854,14 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x10max_volume_bytes\x18\b \x01(\x03R\x0emaxVolumeBytes\x12\x16\n" +
 	"\x06policy\x18\t \x01(\tR\x06policy\x12\x1e\n" +
 	"\bis_trial\x18n \x01(\bH\x00R\aisTrial\x88\x01\x01\x12'\n" +
-	"\fretention_ms\x18\x96\x01 \x01(\x03H\x01R\vretentionMs\x88\x01\x01B\v\n" +
+	"\fretention_ms\x18\x96\x01 \x01(\x03H\x01R\vretentionMs\x88\x01\x01\x12A\n" +
+	"\x1creplicas_follow_coordinators\x18\xba\x04 \x01(\bR\x1areplicasFollowCoordinatorsB\v\n" +
 	"\t_is_trialB\x0f\n" +
 	"\r_retention_ms\"S\n" +
 	"\x05Clock\x12\x17\n" +
 	"\areal_ms\x18\x01 \x01(\x03R\x06realMs\x12\x1b\n" +
 	"\tpolicy_ms\x18\x02 \x01(\x03R\bpolicyMs\x12\x14\n" +
-	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xd7\x10\n" +
+	"\x05scale\x18\x03 \x01(\x01R\x05scale\"\xe6\x11\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
@@ -1842,7 +1888,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x12restored_backup_ms\x18\x83\x01 \x01(\x03R\x10restoredBackupMs\x12*\n" +
 	"\x10restored_sources\x18\xcc\x03 \x03(\tR\x0frestoredSources\x12/\n" +
 	"\x13log_store_addresses\x18\xcd\x03 \x03(\tR\x11logStoreAddresses\x125\n" +
-	"\x16intended_replica_count\x18\x8c\x06 \x01(\rR\x14intendedReplicaCount\x12`\n" +
+	"\x16intended_replica_count\x18\x8c\x06 \x01(\rR\x14intendedReplicaCount\x12M\n" +
+	"\fserver_sites\x18\xba\x04 \x03(\v2).holdfast.wire.Directory.ServerSitesEntryR\vserverSites\x12`\n" +
 	"\x13bucket_retention_ms\x18\x96\x01 \x03(\v2/.holdfast.wire.Directory.BucketRetentionMsEntryR\x11bucketRetentionMs\x12]\n" +
 	"\x12bucket_quota_bytes\x18\xf0\x01 \x03(\v2..holdfast.wire.Directory.BucketQuotaBytesEntryR\x10bucketQuotaBytes\x1aH\n" +
 	"\x1aPeerReadmissionCountsEntry\x12\x10\n" +
@@ -1856,7 +1903,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1ai\n" +
 	"\x18GatewayIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
-	"\x05value\x18\x02 \x01(\v2!.holdfast.wire.GatewayIncarnationR\x05value:\x028\x01\x1aD\n" +
+	"\x05value\x18\x02 \x01(\v2!.holdfast.wire.GatewayIncarnationR\x05value:\x028\x01\x1a>\n" +
+	"\x10ServerSitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aD\n" +
 	"\x16BucketRetentionMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aC\n" +
@@ -1904,7 +1954,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbe\v\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x96\r\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1933,11 +1983,17 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x12resume_access_keys\x18\x82\x01 \x03(\tR\x10resumeAccessKeys\x12Q\n" +
 	"\x14replace_coordinators\x18\x83\x01 \x01(\v2\x1d.holdfast.wire.CoordinatorSetR\x13replaceCoordinators\x12#\n" +
 	"\radd_log_store\x18\xcc\x03 \x01(\tR\vaddLogStore\x12)\n" +
-	"\x10remove_log_store\x18\xcd\x03 \x01(\tR\x0eremoveLogStore\x12D\n" +
+	"\x10remove_log_store\x18\xcd\x03 \x01(\tR\x0eremoveLogStore\x12Q\n" +
+	"\tset_sites\x18\xba\x04 \x03(\v23.holdfast.wire.UpdateDirectoryRequest.SetSitesEntryR\bsetSites\x120\n" +
+	"\x11set_replica_count\x18\xbb\x04 \x01(\rH\x01R\x0fsetReplicaCount\x88\x01\x01\x12D\n" +
 	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\x128\n" +
-	"\tset_quota\x18\xf0\x01 \x01(\v2\x1a.holdfast.wire.QuotaChangeR\bsetQuotaB\f\n" +
+	"\tset_quota\x18\xf0\x01 \x01(\v2\x1a.holdfast.wire.QuotaChangeR\bsetQuota\x1a;\n" +
+	"\rSetSitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_set_trial\"b\n" +
+	"_set_trialB\x14\n" +
+	"\x12_set_replica_count\"b\n" +
 	"\x0fRetentionChange\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12&\n" +
 	"\fretention_ms\x18\x02 \x01(\x03H\x00R\vretentionMs\x88\x01\x01B\x0f\n" +
@@ -1946,11 +2002,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12$\n" +
 	"\vquota_bytes\x18\x02 \x01(\x03H\x00R\n" +
 	"quotaBytes\x88\x01\x01B\x0e\n" +
-	"\f_quota_bytes\"\x8a\x01\n" +
+	"\f_quota_bytes\"\xcd\x01\n" +
 	"\x0eCoordinatorSet\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x125\n" +
-	"\x16intended_replica_count\x18\x8c\x06 \x01(\rR\x14intendedReplicaCount\"~\n" +
+	"\x16intended_replica_count\x18\x8c\x06 \x01(\rR\x14intendedReplicaCount\x12A\n" +
+	"\x1creplicas_follow_coordinators\x18\xba\x04 \x01(\bR\x1areplicasFollowCoordinators\"~\n" +
 	"\n" +
 	"Redundancy\x12\x1b\n" +
 	"\x06target\x18\x01 \x01(\rH\x00R\x06target\x88\x01\x01\x12\x19\n" +
@@ -1996,7 +2053,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_directory_proto_goTypes = []any{
 	(CredentialLimits_Access)(0),   // 0: holdfast.wire.CredentialLimits.Access
 	(*Settings)(nil),               // 1: holdfast.wire.Settings
@@ -2022,11 +2079,13 @@ var file_wire_directory_proto_goTypes = []any{
 	nil,                            // 21: holdfast.wire.Directory.InvitationReadmissionCountsEntry
 	nil,                            // 22: holdfast.wire.Directory.RegistrationIdsEntry
 	nil,                            // 23: holdfast.wire.Directory.GatewayIncarnationsEntry
-	nil,                            // 24: holdfast.wire.Directory.BucketRetentionMsEntry
-	nil,                            // 25: holdfast.wire.Directory.BucketQuotaBytesEntry
-	(*IncarnationChange)(nil),      // 26: holdfast.wire.IncarnationChange
-	(*PeerSpec)(nil),               // 27: holdfast.wire.PeerSpec
-	(*GatewayIncarnation)(nil),     // 28: holdfast.wire.GatewayIncarnation
+	nil,                            // 24: holdfast.wire.Directory.ServerSitesEntry
+	nil,                            // 25: holdfast.wire.Directory.BucketRetentionMsEntry
+	nil,                            // 26: holdfast.wire.Directory.BucketQuotaBytesEntry
+	nil,                            // 27: holdfast.wire.UpdateDirectoryRequest.SetSitesEntry
+	(*IncarnationChange)(nil),      // 28: holdfast.wire.IncarnationChange
+	(*PeerSpec)(nil),               // 29: holdfast.wire.PeerSpec
+	(*GatewayIncarnation)(nil),     // 30: holdfast.wire.GatewayIncarnation
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.Directory.settings:type_name -> holdfast.wire.Settings
@@ -2039,30 +2098,32 @@ var file_wire_directory_proto_depIdxs = []int32{
 	22, // 7: holdfast.wire.Directory.registration_ids:type_name -> holdfast.wire.Directory.RegistrationIdsEntry
 	23, // 8: holdfast.wire.Directory.gateway_incarnations:type_name -> holdfast.wire.Directory.GatewayIncarnationsEntry
 	6,  // 9: holdfast.wire.Directory.suspended_credentials:type_name -> holdfast.wire.Credential
-	24, // 10: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
-	25, // 11: holdfast.wire.Directory.bucket_quota_bytes:type_name -> holdfast.wire.Directory.BucketQuotaBytesEntry
-	7,  // 12: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
-	0,  // 13: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
-	3,  // 14: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
-	6,  // 15: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
-	2,  // 16: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
-	14, // 17: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
-	3,  // 18: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
-	26, // 19: holdfast.wire.UpdateDirectoryRequest.register_gateway:type_name -> holdfast.wire.IncarnationChange
-	26, // 20: holdfast.wire.UpdateDirectoryRequest.stop_gateway:type_name -> holdfast.wire.IncarnationChange
-	13, // 21: holdfast.wire.UpdateDirectoryRequest.replace_coordinators:type_name -> holdfast.wire.CoordinatorSet
-	11, // 22: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
-	12, // 23: holdfast.wire.UpdateDirectoryRequest.set_quota:type_name -> holdfast.wire.QuotaChange
-	18, // 24: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
-	17, // 25: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
-	27, // 26: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
-	16, // 27: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
-	28, // 28: holdfast.wire.Directory.GatewayIncarnationsEntry.value:type_name -> holdfast.wire.GatewayIncarnation
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 10: holdfast.wire.Directory.server_sites:type_name -> holdfast.wire.Directory.ServerSitesEntry
+	25, // 11: holdfast.wire.Directory.bucket_retention_ms:type_name -> holdfast.wire.Directory.BucketRetentionMsEntry
+	26, // 12: holdfast.wire.Directory.bucket_quota_bytes:type_name -> holdfast.wire.Directory.BucketQuotaBytesEntry
+	7,  // 13: holdfast.wire.Credential.limits:type_name -> holdfast.wire.CredentialLimits
+	0,  // 14: holdfast.wire.CredentialLimits.access:type_name -> holdfast.wire.CredentialLimits.Access
+	3,  // 15: holdfast.wire.BootstrapRequest.directory:type_name -> holdfast.wire.Directory
+	6,  // 16: holdfast.wire.UpdateDirectoryRequest.add_credential:type_name -> holdfast.wire.Credential
+	2,  // 17: holdfast.wire.UpdateDirectoryRequest.clock:type_name -> holdfast.wire.Clock
+	14, // 18: holdfast.wire.UpdateDirectoryRequest.raise_redundancy:type_name -> holdfast.wire.Redundancy
+	3,  // 19: holdfast.wire.UpdateDirectoryRequest.merge_directory:type_name -> holdfast.wire.Directory
+	28, // 20: holdfast.wire.UpdateDirectoryRequest.register_gateway:type_name -> holdfast.wire.IncarnationChange
+	28, // 21: holdfast.wire.UpdateDirectoryRequest.stop_gateway:type_name -> holdfast.wire.IncarnationChange
+	13, // 22: holdfast.wire.UpdateDirectoryRequest.replace_coordinators:type_name -> holdfast.wire.CoordinatorSet
+	27, // 23: holdfast.wire.UpdateDirectoryRequest.set_sites:type_name -> holdfast.wire.UpdateDirectoryRequest.SetSitesEntry
+	11, // 24: holdfast.wire.UpdateDirectoryRequest.set_retention:type_name -> holdfast.wire.RetentionChange
+	12, // 25: holdfast.wire.UpdateDirectoryRequest.set_quota:type_name -> holdfast.wire.QuotaChange
+	18, // 26: holdfast.wire.Observation.peers:type_name -> holdfast.wire.PeerRecord
+	17, // 27: holdfast.wire.Observation.learned_labels:type_name -> holdfast.wire.LearnedLabel
+	29, // 28: holdfast.wire.PeerRecord.spec:type_name -> holdfast.wire.PeerSpec
+	16, // 29: holdfast.wire.ImportHistoryRequest.observations:type_name -> holdfast.wire.Observation
+	30, // 30: holdfast.wire.Directory.GatewayIncarnationsEntry.value:type_name -> holdfast.wire.GatewayIncarnation
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -2084,7 +2145,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

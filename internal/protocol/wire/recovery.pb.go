@@ -1681,8 +1681,10 @@ type CoordinatorStatus struct {
 	PreparedEpoch uint32 `protobuf:"varint,460,opt,name=prepared_epoch,json=preparedEpoch,proto3" json:"prepared_epoch,omitempty"`
 	// True while a shard that the coordinator began to lead might wait for the peers' positions.
 	AwaitsPositions bool `protobuf:"varint,470,opt,name=awaits_positions,json=awaitsPositions,proto3" json:"awaits_positions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The coordinator's --site, which the directory may not have yet.
+	Site          string `protobuf:"bytes,570,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -1769,6 +1771,13 @@ func (x *CoordinatorStatus) GetAwaitsPositions() bool {
 		return x.AwaitsPositions
 	}
 	return false
+}
+
+func (x *CoordinatorStatus) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -2122,7 +2131,7 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x03(\v2\x1f.holdfast.wire.MissingReferenceR\amissing\"C\n" +
 	"\x10MissingReference\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x19\n" +
-	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\x9d\x03\n" +
+	"\bhas_file\x18\x02 \x01(\bR\ahasFile\"\xb2\x03\n" +
 	"\x11CoordinatorStatus\x12$\n" +
 	"\x0ehas_peer_table\x18\x03 \x01(\bR\fhasPeerTable\x12;\n" +
 	"\x17unreached_gateway_count\x18\x04 \x01(\rH\x00R\x15unreachedGatewayCount\x88\x01\x01\x128\n" +
@@ -2132,7 +2141,8 @@ const file_wire_recovery_proto_rawDesc = "" +
 	"groupCount\x12/\n" +
 	"\x13last_observation_ms\x18\x84\x01 \x01(\x03R\x11lastObservationMs\x12&\n" +
 	"\x0eprepared_epoch\x18\xcc\x03 \x01(\rR\rpreparedEpoch\x12*\n" +
-	"\x10awaits_positions\x18\xd6\x03 \x01(\bR\x0fawaitsPositionsB\x1a\n" +
+	"\x10awaits_positions\x18\xd6\x03 \x01(\bR\x0fawaitsPositions\x12\x13\n" +
+	"\x04site\x18\xba\x04 \x01(\tR\x04siteB\x1a\n" +
 	"\x18_unreached_gateway_count\"\xb5\x02\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
