@@ -73,6 +73,7 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 			directory = root.Directory
 			c.view.SetCoordinator(c.config.AdvertiseAddress, directory)
 			c.view.SetGateways(directory.GatewayAddresses, directory.Settings.GetHeartbeatInterval())
+			c.view.SetSites(directory)
 		}
 		if root.Directory != nil {
 			isCaughtUp := group.GetStatus().Leader != "" || time.Since(start) > catchUpTimeout

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -47,7 +46,7 @@ func newDataLinkSet(ctx context.Context, d *daemon) *dataLinkSet {
 
 // handleDial serves DialGateway. The dial outlives the request, which may have a duplicate on the other home link.
 func (s *dataLinkSet) handleDial(ctx context.Context, request *wire.DialGatewayRequest) (*wire.Empty, error) {
-	if !slices.Contains(s.daemon.enrollment.Load().GatewayAddresses, request.GatewayAddress) {
+	if !s.daemon.enrollment.Load().isRegisteredGateway(request.GatewayAddress) {
 		return nil, link.Errorf(link.CodeDenied, "gateway_address is %.100q; expected a registered gateway", request.GatewayAddress)
 	}
 	l, err := s.getOrStartLink(request)

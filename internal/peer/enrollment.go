@@ -38,6 +38,8 @@ type enrollment struct {
 	// GatewayAddresses is the cluster's list. InvitationAddresses are dialed when none of those answers.
 	GatewayAddresses    []string `json:"gateway_addresses"`
 	InvitationAddresses []string `json:"invitation_addresses"`
+	// DeferredGatewayAddresses are the cluster's other gateways, which rank after GatewayAddresses.
+	DeferredGatewayAddresses []string `json:"deferred_gateway_addresses,omitempty"`
 
 	principal identity.Principal
 	// privateKey is that of KeySeed. Deriving it for each dial would take a tenth of the dial's CPU time.
@@ -77,6 +79,10 @@ func readEnrollment(directory string) (*enrollment, error) {
 		return nil, fmt.Errorf("identity file %s is damaged or not a peer's (restore it, or remove it so that the peer uses its copy in packs/): %w", path, err)
 	}
 	return stored, nil
+}
+
+func (e *enrollment) isRegisteredGateway(address string) bool {
+	return slices.Contains(e.GatewayAddresses, address) || slices.Contains(e.DeferredGatewayAddresses, address)
 }
 
 func (e *enrollment) newTLSConfig() *tls.Config {

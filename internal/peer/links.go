@@ -137,7 +137,7 @@ func (m *linkManager) replaceSession(ctx context.Context, g *gateway) {
 // collectSessions schedules retries for ended sessions, and adopts the settings that the linked gateways report.
 // The gateway list is their union, so that one gateway with an old directory cannot hide another.
 func (m *linkManager) collectSessions() error {
-	var addresses, linkedAddresses []string
+	var addresses, deferredAddresses, linkedAddresses []string
 	var refusal error
 	for address, g := range m.gateways {
 		s := g.session
@@ -151,7 +151,8 @@ func (m *linkManager) collectSessions() error {
 			m.scheduleRetry(g, *result)
 		} else if s.isLinked.Load() {
 			linkedAddresses, m.heartbeatInterval = append(linkedAddresses, address), time.Duration(s.heartbeatInterval.Load())
-			addresses = append(addresses, *s.gatewayAddresses.Load()...)
+			reported := s.gatewayAddresses.Load()
+			addresses, deferredAddresses = append(addresses, reported.listed...), append(deferredAddresses, reported.deferred...)
 		}
 	}
 	slices.Sort(linkedAddresses)
@@ -161,8 +162,12 @@ func (m *linkManager) collectSessions() error {
 	}
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
-	if len(addresses) > 0 && !slices.Equal(addresses, slices.Sorted(slices.Values(m.daemon.enrollment.Load().GatewayAddresses))) {
-		m.daemon.updateEnrollment(func(e *enrollment) { e.GatewayAddresses = addresses })
+	slices.Sort(deferredAddresses)
+	deferredAddresses = slices.DeleteFunc(slices.Compact(deferredAddresses), func(address string) bool { return slices.Contains(addresses, address) })
+	stored := m.daemon.enrollment.Load()
+	isStored := slices.Equal(addresses, slices.Sorted(slices.Values(stored.GatewayAddresses))) && slices.Equal(deferredAddresses, stored.DeferredGatewayAddresses)
+	if len(addresses) > 0 && !isStored {
+		m.daemon.updateEnrollment(func(e *enrollment) { e.GatewayAddresses, e.DeferredGatewayAddresses = addresses, deferredAddresses })
 	}
 	return nil
 }
@@ -215,7 +220,7 @@ func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 			}
 		}
 	}
-	ranked := wire.RankGateways(stored.principal.PeerID, stored.GatewayAddresses)
+	ranked := append(wire.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), stored.DeferredGatewayAddresses...)
 	substitutes := ranked[min(homeLinkCount, len(ranked)):]
 	visit(ranked[:len(ranked)-len(substitutes)], homeLinkCount)
 	for _, address := range substitutes {

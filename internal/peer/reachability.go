@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -10,7 +9,7 @@ import (
 
 // forwardReachabilityRequest lets a gateway that is cut off from another one find out whether that one is serving.
 func (d *daemon) forwardReachabilityRequest(ctx context.Context, request *wire.ReachabilityRequest) (*wire.ReachabilityResponse, error) {
-	if !slices.Contains(d.enrollment.Load().GatewayAddresses, request.GatewayAddress) {
+	if !d.enrollment.Load().isRegisteredGateway(request.GatewayAddress) {
 		return nil, link.Errorf(link.CodeDenied, "gateway_address is %.100q; expected a registered gateway", request.GatewayAddress)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)

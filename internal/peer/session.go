@@ -32,9 +32,12 @@ type session struct {
 	// isStalled is true while a repeated Hello has had no byte in return for the timeout of probeLink.
 	isStalled         atomic.Bool
 	heartbeatInterval atomic.Int64
-	gatewayAddresses  atomic.Pointer[[]string] // as last reported by this gateway
-	result            atomic.Pointer[error]    // set when the session has ended
+	gatewayAddresses  atomic.Pointer[gatewayList] // as last reported by this gateway
+	result            atomic.Pointer[error]       // set when the session has ended
 }
+
+// gatewayList has the fields of wire.HelloResponse.
+type gatewayList struct{ listed, deferred []string }
 
 func (s *session) run(ctx context.Context) error {
 	d := s.daemon
@@ -55,7 +58,7 @@ func (s *session) run(ctx context.Context) error {
 	wire.GetReachability.Handle(mux, d.forwardReachabilityRequest)
 	wire.OfferUpdate.Handle(mux, d.handleOffer)
 	wire.Ping.HandleInline(mux, func(request *wire.PingRequest) (*wire.PeerHealth, []byte, error) {
-		s.applySettings(request.GatewayAddresses, request.HeartbeatIntervalMs)
+		s.applySettings(gatewayList{request.GatewayAddresses, request.DeferredGatewayAddresses}, request.HeartbeatIntervalMs)
 		if request.HeartbeatIntervalMs > 0 {
 			d.reconnectSpread.Store(min(max(request.ReconnectSpreadMs, 0), maxReconnectSpread.Milliseconds()) * int64(time.Millisecond))
 		}
@@ -74,7 +77,7 @@ func (s *session) run(ctx context.Context) error {
 		return err
 	}
 	// A ping may already have sent a newer list or interval.
-	s.gatewayAddresses.CompareAndSwap(nil, &hello.GatewayAddresses)
+	s.gatewayAddresses.CompareAndSwap(nil, &gatewayList{hello.GatewayAddresses, hello.DeferredGatewayAddresses})
 	if interval := hello.HeartbeatIntervalMs * int64(time.Millisecond); interval > 0 {
 		s.heartbeatInterval.CompareAndSwap(initialInterval, interval)
 	}
@@ -124,13 +127,13 @@ func (d *daemon) sendHello(ctx context.Context, conn *link.Conn) (*wire.HelloRes
 	})
 }
 
-func (s *session) applySettings(gatewayAddresses []string, heartbeatIntervalMs int64) {
+func (s *session) applySettings(gateways gatewayList, heartbeatIntervalMs int64) {
 	interval := heartbeatIntervalMs * int64(time.Millisecond)
 	if interval > 0 && s.heartbeatInterval.Swap(interval) != interval {
 		syncutil.Notify(s.changed)
 	}
-	if len(gatewayAddresses) > 0 {
-		s.gatewayAddresses.Store(&gatewayAddresses)
+	if len(gateways.listed) > 0 {
+		s.gatewayAddresses.Store(&gateways)
 		syncutil.Notify(s.changed)
 	}
 }

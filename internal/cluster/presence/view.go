@@ -1,8 +1,8 @@
 // Package presence merges the gateways' lists of connected peers into one view, and routes calls to peers.
 //
-// A peer's home gateways are its two top-ranked ones. It is Online while any observed gateway lists it, and Offline
-// only when a home gateway is observed, is settled and lacks it, or when a settled gateway has reported the end of its
-// last link. Both need some settled gateway that lists a peer. Every other case is Unknown, so a failure of the archive's
+// A peer's home gateways are its top-ranked one, and the next in another site. It is Online while any observed gateway
+// lists it, and Offline only when a home gateway is observed, is settled and lacks it, or when a settled gateway has
+// reported the end of its last link. Both need some settled gateway that lists a peer. Every other case is Unknown, so a failure of the archive's
 // own machines never looks like a mass departure. partition.go has the rules for peers that vanish with gateways,
 // and unsettled.go the limit of that time.
 //

@@ -39,6 +39,8 @@ const (
 type gateway struct {
 	address string
 	id      owner.GatewayID
+	// siteID is equal for the gateways of one site, and 0 without a site.
+	siteID atomic.Uint64
 	// caller bypasses monitor, which probes for as long as a call is open.
 	caller       link.Caller
 	monitor      *liveness.Monitor

@@ -112,15 +112,16 @@ type settings struct {
 }
 
 // listPeerGateways returns the gateways that a peer stores. A restored directory may list only gateways that no longer
-// exist, so this one is included before it has registered. An empty result leaves the peer's list unchanged.
-func (h *Hub) listPeerGateways(current *settings) []string {
+// exist, so this one is included before it has registered. An empty result leaves the peer's lists unchanged.
+func (h *Hub) listPeerGateways(current *settings, peerID uint64) (listed, deferred []string) {
 	if current.directory == nil {
-		return nil
+		return nil, nil
 	}
-	if slices.Contains(current.gatewayAddresses, h.config.AdvertiseAddress) {
-		return current.gatewayAddresses
+	addresses := current.gatewayAddresses
+	if !slices.Contains(addresses, h.config.AdvertiseAddress) {
+		addresses = append(slices.Clone(addresses), h.config.AdvertiseAddress)
 	}
-	return append(slices.Clone(current.gatewayAddresses), h.config.AdvertiseAddress)
+	return current.directory.SplitGateways(peerID, addresses)
 }
 
 // New returns a hub. It accepts peers once Serve has been called, and either SetDirectory too or a timeout has passed.
@@ -227,6 +228,7 @@ func (h *Hub) SetDirectory(directory *wire.Directory) {
 	syncutil.Notify(h.settingsChanged)
 
 	h.view.SetGateways(next.gatewayAddresses, next.heartbeatInterval)
+	h.view.SetSites(directory)
 	for s := range h.iterateSessions {
 		if err := next.checkRevocation(s.principal.PeerID, s.principal.InvitationID); err != nil {
 			h.closeSession(s, "revoked")

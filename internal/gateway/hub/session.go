@@ -142,8 +142,11 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 			HeartbeatIntervalMs: current.heartbeatInterval.Milliseconds(),
 			ReconnectSpreadMs:   computeReconnectSpread(h.log.countOnlinePeers(), current.heartbeatInterval).Milliseconds(),
 		}
-		if current != sent && !slices.Equal(h.listPeerGateways(current), h.listPeerGateways(sent)) {
-			request.GatewayAddresses = h.listPeerGateways(current)
+		if current != sent {
+			listed, deferred := h.listPeerGateways(current, s.principal.PeerID)
+			if sentListed, sentDeferred := h.listPeerGateways(sent, s.principal.PeerID); !slices.Equal(listed, sentListed) || !slices.Equal(deferred, sentDeferred) {
+				request.GatewayAddresses, request.DeferredGatewayAddresses = listed, deferred
+			}
 		}
 		pingCtx, cancel := context.WithTimeout(ctx, max(pingTimeoutIntervals*current.heartbeatInterval, minPingTimeout))
 		s.pingTickCount.Store(1)

@@ -27,3 +27,19 @@ func RankGateways(peerID uint64, addresses []string) []string {
 	}
 	return slices.Compact(ranked)
 }
+
+// SplitGateways divides addresses so that the first two of RankGateways(peerID, listed) are in different sites, if any two
+// are. deferred has the gateways that rank between those two. Peers of every release rank the list that they are given, so
+// this needs no change in them. d may be nil.
+func (d *Directory) SplitGateways(peerID uint64, addresses []string) (listed, deferred []string) {
+	if len(d.GetServerSites()) == 0 || len(addresses) <= 2 {
+		return addresses, nil
+	}
+	ranked := RankGateways(peerID, addresses)
+	deferredCount := slices.IndexFunc(ranked[1:], func(address string) bool { return !d.SharesSite(address, ranked[0]) })
+	if deferredCount <= 0 {
+		return addresses, nil
+	}
+	deferred = ranked[1 : 1+deferredCount]
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(deferred, address) }), deferred
+}
