@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
+
+	"github.com/selwyn-commons/holdfast/internal/base/tcpdial"
 )
 
 const maxProxyResponseBytes = 64 << 10
@@ -29,7 +31,7 @@ func dialGateway(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	if proxyURL == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return tcpdial.Dial(ctx, address)
 	}
 	socket, err := dialThroughProxy(ctx, proxyURL, address)
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client/owner"
+	"github.com/selwyn-commons/holdfast/internal/base/tcpdial"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpbody"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -76,10 +77,24 @@ type Proxy struct {
 
 // New returns a Proxy. The caller must call Close.
 func New(config Config) *Proxy {
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: config.TLS.Clone()}
-	dialer.Config.ServerName, dialer.Config.NextProtos = ServerName, []string{link.ProtocolName}
+	tlsConfig := config.TLS.Clone()
+	tlsConfig.ServerName, tlsConfig.NextProtos = ServerName, []string{link.ProtocolName}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		socket, err := tcpdial.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(socket, tlsConfig)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			_ = socket.Close()
+			return nil, err
+		}
+		return conn, nil
+	}
 	return &Proxy{config: config, transport: &http.Transport{
-		DialContext: dialer.DialContext, DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout,
+		DialContext: dial, DisableCompression: true, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout,
 	}}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/base/tcpdial"
 )
 
 const (
@@ -62,7 +63,7 @@ func (o *Options) dialSocket(ctx context.Context, address string) (net.Conn, err
 	if o.DialSocket != nil {
 		return o.DialSocket(ctx, address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return tcpdial.Dial(ctx, address)
 }
 
 func connect(ctx context.Context, address string, config *tls.Config, options Options) (*Conn, error) {
