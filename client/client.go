@@ -34,8 +34,9 @@ const (
 	defaultRetryDelay    = 500 * time.Millisecond
 	defaultProbeInterval = 3 * time.Second
 	maxRetryDelay        = 10 * time.Second
-	dialTimeout          = 5 * time.Second
-	maxIdleConnections   = 256
+	// dialTimeout includes the lookup, which takes 5 s for each silent name server. Probes leave a silent gateway sooner.
+	dialTimeout        = 12 * time.Second
+	maxIdleConnections = 256
 	// maxJSONBytes fits a page of the longest keys and content types.
 	maxJSONBytes = 64 << 20
 )
@@ -140,7 +141,7 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 	var lastErr error
 	var lastResponse *Error
 	var silentSince time.Time
-	mayBeStored := false
+	mayBeStored, hasUnknownOutcome := false, false
 	stuckTimeout, maxAttempts := stuckIntervals*c.options.ProbeInterval, c.options.MaxAttempts
 	for attemptIndex := 0; attemptIndex < maxAttempts || getOverloadRetry(ctx, lastResponse) != nil; attemptIndex++ {
 		if attemptIndex > 0 && attemptIndex%len(gateways) == 0 {
@@ -190,6 +191,7 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 			return permanent.error
 		}
 		mayBeStored = mayBeStored || current.hasSentBody.Load()
+		hasUnknownOutcome = hasUnknownOutcome || current.hasSentBody.Load() && !isRefusal(lastErr)
 		if response, ok := errors.AsType[*Error](lastErr); ok && response.Code != owner.CodeSlow {
 			if !errors.Is(response, ErrUnavailable) && !errors.Is(response, ErrDeletePending) {
 				return response
@@ -198,6 +200,9 @@ func (c *Client) retryInOrder(ctx context.Context, gateways []*gateway, kind ope
 		} else {
 			current.gateway.startAvoidance()
 		}
+	}
+	if hasUnknownOutcome && lastResponse != nil && lastResponse.Code == codeUploadRefused {
+		lastResponse.Code, lastResponse.Message = codeOutcomeUnknown, "one attempt may have stored the content, and another failed: "+lastResponse.Message
 	}
 	// A gateway's own explanation is more useful than another gateway's connection error.
 	if lastResponse != nil {

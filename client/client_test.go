@@ -65,6 +65,18 @@ func TestPutResendsWholeBodyToNextGateway(t *testing.T) {
 	}
 }
 
+func TestPutReportsRefusalOnlyIfEveryAttemptWasRefused(t *testing.T) {
+	for otherCode, expected := range map[string]string{"upload_refused": "upload_refused", "outcome_unknown": "outcome_unknown"} {
+		refuse := newErrorHandler(503, "upload_refused", new(atomic.Int32))
+		client := newTestClient(t, newErrorHandler(503, otherCode, new(atomic.Int32)), refuse)
+		client.options.MaxAttempts = 2
+		_, err := client.PutBytes(t.Context(), testContent)
+		if response, ok := errors.AsType[*Error](err); !ok || response.Code != expected || !errors.Is(err, ErrUnavailable) {
+			t.Errorf("after %s and a refusal, PutBytes returned %#v; expected the code %s", otherCode, err, expected)
+		}
+	}
+}
+
 func TestErrorQuotesResponseOfAnotherServer(t *testing.T) {
 	for _, test := range []struct{ contentType, body, expectedSuffix string }{
 		{"text/plain", "Client sent an HTTP request to an HTTPS server.\n", `: "Client sent an HTTP request to an HTTPS server." (HTTP 400)`},

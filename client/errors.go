@@ -57,6 +57,17 @@ type Error struct {
 	RetryAfter time.Duration `json:"-"`
 }
 
+const (
+	codeUploadRefused  = "upload_refused"
+	codeOutcomeUnknown = "outcome_unknown"
+)
+
+// isRefusal reports whether err is a gateway's answer that its upload has stored nothing.
+func isRefusal(err error) bool {
+	response, ok := errors.AsType[*Error](err)
+	return ok && (response.Code == codeUploadRefused || response.Code == "overloaded")
+}
+
 func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.StatusCode) }
 
 // Unwrap returns the package's error variable that corresponds to the status, or nil.

@@ -32,8 +32,10 @@ var (
 	ErrNotFound = locate.ErrNotFound
 	// ErrUnavailable means that the catalog or the file's holders are unreachable.
 	ErrUnavailable = fetch.ErrUnavailable
-	// ErrRefused means that an upload was not acknowledged.
+	// ErrRefused means that an upload has stored nothing.
 	ErrRefused = upload.ErrRefused
+	// ErrOutcomeUnknown means that an upload is not acknowledged, but may be committed.
+	ErrOutcomeUnknown = upload.ErrOutcomeUnknown
 	// ErrTooLarge means that an upload exceeds Config.MaxFileBytes.
 	ErrTooLarge = upload.ErrTooLarge
 	// ErrReferenced means that a delete by hash found names that refer to the file.

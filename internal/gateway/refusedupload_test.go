@@ -123,8 +123,8 @@ func TestAcknowledgementNeedsAnnouncementsInThreeGroups(t *testing.T) {
 	runSimulation(t, 3, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
 		file := c.generateFile(1, 20_000)
 		refuseAnnouncements(c.peers[0], errConnectionRefused)
-		if _, err := storeFile(t, g, file, -1); !errors.Is(err, ErrRefused) {
-			t.Fatalf("Store returned %v; expected %v", err, ErrRefused)
+		if _, err := storeFile(t, g, file, -1); !errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrRefused) {
+			t.Fatalf("Store returned %v; expected only %v, because the file is committed", err, ErrOutcomeUnknown)
 		}
 		// This is the answer of a peer of an earlier release.
 		refuseAnnouncements(c.peers[0], link.Errorf(link.CodeInvalid, "unknown method"))

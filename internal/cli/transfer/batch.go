@@ -172,7 +172,7 @@ func isOverloaded(err error) bool {
 // isOutage reports whether err would have failed any file. A response without a code is a proxy's, so no gateway has examined the file.
 func isOutage(err error) bool {
 	if response, ok := errors.AsType[*client.Error](err); ok && response.Code != "" {
-		return response.Code == "upload_refused" || isOverloaded(err) || errors.Is(err, client.ErrDenied)
+		return response.Code == "upload_refused" || response.Code == "outcome_unknown" || isOverloaded(err) || errors.Is(err, client.ErrDenied)
 	}
 	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrDenied)
 }

@@ -258,7 +258,7 @@ func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Obje
 		}
 	}
 	_, err := s.config.Files.StoreOnce(ctx, upload, object.Reference, uploadKey)
-	if errors.Is(err, gateway.ErrRefused) || err != nil && upload.IsOfStoredFile {
+	if errors.Is(err, gateway.ErrRefused) || errors.Is(err, gateway.ErrOutcomeUnknown) || err != nil && upload.IsOfStoredFile {
 		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
 	}
 	if err != nil {

@@ -36,6 +36,19 @@ var errGenerationChanged = link.Errorf(link.CodeAborted, "the upload's generatio
 // ErrStoredByEarlierAttempt means that an upload with the same request key was committed, and its file was deleted since.
 var ErrStoredByEarlierAttempt = errors.New("an earlier attempt of the request stored the file")
 
+// afterCommitError is a failure after which the catalog may have the upload's commit.
+type afterCommitError struct{ error }
+
+func (e afterCommitError) Unwrap() error { return e.error }
+
+// markAfterCommit takes an error that follows the sending of a commit. An aborted generation is not stored.
+func markAfterCommit(err error) error {
+	if err == nil || link.GetCode(err) == link.CodeAborted {
+		return err
+	}
+	return afterCommitError{err}
+}
+
 // ErrTakenDown means that the catalog refuses the content until its takedown is lifted.
 var ErrTakenDown = errors.New("the content was taken down, and is refused until that is lifted")
 
@@ -83,8 +96,12 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 	}
 	if err != nil && !errors.Is(err, ErrStoredByEarlierAttempt) {
 		u.config.Metrics.CountRefusal(ctx, err)
-		// The cause is flattened so that the error matches ErrRefused alone.
-		return false, fmt.Errorf("%w: %s", ErrRefused, err.Error())
+		outcome := ErrRefused
+		if _, isAfterCommit := errors.AsType[afterCommitError](err); isAfterCommit {
+			outcome = ErrOutcomeUnknown
+		}
+		// The cause is flattened so that the error matches outcome alone.
+		return false, fmt.Errorf("%w: %s", outcome, err.Error())
 	}
 	result := "known"
 	if created {
@@ -172,6 +189,7 @@ func (s *uploadSession) run(ctx context.Context, key sessionKey, reference []byt
 	}
 	s.announceCommit()
 	_, err = s.awaitRule(ctx)
+	err = markAfterCommit(err)
 	if !s.reportSyncedTargets() {
 		s.finish()
 		return created, err
@@ -233,7 +251,9 @@ func (s *uploadSession) submitCommit(ctx context.Context, request *wire.CommitUp
 	}
 	request.SilentSinceMs = s.getSilenceStartMs(ctx)
 	write := &wire.ShardWrite{Write: &wire.ShardWrite_CommitUpload{CommitUpload: request}}
-	return s.uploader.getWriteQueue(s.shard).submitWrite(ctx, &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}, shardclient.CallTimeout)
+	queued := &queuedWrite{request: write, method: "CommitUpload", batchNumber: s.batchNumber}
+	result, err := s.uploader.getWriteQueue(s.shard).submitWrite(ctx, queued, shardclient.CallTimeout)
+	return result, markAfterCommit(err)
 }
 
 // getSilenceStartMs returns the SilentSinceMs of a write that is sent now.

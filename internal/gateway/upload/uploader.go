@@ -31,8 +31,10 @@ const (
 
 // Errors for errors.Is. The returned errors wrap them and name the cause.
 var (
-	// ErrRefused means that an upload was not acknowledged.
+	// ErrRefused means that an upload has stored nothing.
 	ErrRefused = errors.New("upload refused")
+	// ErrOutcomeUnknown means that an upload is not acknowledged, but may be committed.
+	ErrOutcomeUnknown = errors.New("the upload is not confirmed, but may be stored; repeat it")
 	// ErrTooLarge means that an upload exceeds Config.MaxFileBytes.
 	ErrTooLarge = errors.New("file too large")
 	// ErrIncompleteBody means that an upload's body failed or differed from its declared length.

@@ -58,6 +58,7 @@ var errorStatuses = []struct {
 	{gateway.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{gateway.ErrIncompleteBody, http.StatusBadRequest, "incomplete_body"},
 	{gateway.ErrRefused, http.StatusServiceUnavailable, "upload_refused"},
+	{gateway.ErrOutcomeUnknown, http.StatusServiceUnavailable, "outcome_unknown"},
 	{gateway.ErrOverloaded, http.StatusServiceUnavailable, codeOverloaded},
 	{gateway.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
 	{names.ErrQuotaExceeded, http.StatusForbidden, "quota_exceeded"},

@@ -85,6 +85,7 @@ var errorCodes = []struct {
 	{gateway.ErrTooLarge, codeEntityTooLarge},
 	{gateway.ErrOverloaded, errorCode{"SlowDown", http.StatusServiceUnavailable}},
 	{gateway.ErrRefused, codeUnavailable},
+	{gateway.ErrOutcomeUnknown, codeUnavailable},
 	{gateway.ErrUnavailable, codeUnavailable},
 	{os.ErrDeadlineExceeded, errorCode{"RequestTimeout", http.StatusBadRequest}},
 	{gateway.ErrIncompleteBody, codeIncompleteBody},
