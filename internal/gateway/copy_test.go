@@ -72,7 +72,7 @@ func TestSlowSourceDoesNotDelayCopiesFromOthers(t *testing.T) {
 		c.peers[0].uplink.Store(wire.PartSize / 8)
 		ctx, cancel := context.WithCancel(t.Context())
 		var jobs sync.WaitGroup
-		for range replicate.BufferBytes / wire.PartSize {
+		for range replicate.DefaultBufferBytes / wire.PartSize {
 			jobs.Go(func() { copyTestFiles(ctx, g, 1, 0, large) })
 		}
 		synctest.Wait()
@@ -91,7 +91,7 @@ func TestSlowDestinationDoesNotDelayCopiesToOthers(t *testing.T) {
 		c.peers[1].downlink.Store(wire.PartSize / 8)
 		ctx, cancel := context.WithCancel(t.Context())
 		var jobs sync.WaitGroup
-		for range replicate.BufferBytes / wire.PartSize / 2 {
+		for range replicate.DefaultBufferBytes / wire.PartSize / 2 {
 			jobs.Go(func() { copyTestFiles(ctx, g, 1, 2, large) })
 		}
 		time.Sleep(10 * time.Second)

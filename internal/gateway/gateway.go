@@ -107,7 +107,10 @@ func New(config Config) (*Gateway, error) {
 	g.shards = shardclient.New(shardclient.Config{
 		Cluster: g.cluster, Context: g.ctx, StartGoroutine: g.startGoroutine, Reports: g.metrics.reports, DroppedReports: g.metrics.droppedReports, Logger: g.logger,
 	})
-	g.copier = replicate.New(replicate.Config{Key: g.key, Shards: g.shards, Health: g.health, Context: g.ctx, CopiedBytes: g.metrics.copiedBytes})
+	g.copier = replicate.New(replicate.Config{
+		Key: g.key, Shards: g.shards, Health: g.health, BufferBytes: config.RepairBufferBytes,
+		Context: g.ctx, StartGoroutine: g.startGoroutine, CopiedBytes: g.metrics.copiedBytes,
+	})
 	g.Uploader, err = upload.New(upload.Config{
 		Key: g.key, Shards: g.shards, Health: g.health, GetDirectory: g.cluster.GetDirectory,
 		SpoolDirectory: config.SpoolDirectory, Disk: disk, MaxFileBytes: cmp.Or(config.MaxFileBytes, DefaultMaxFileBytes),
@@ -137,6 +140,7 @@ func (g *Gateway) Close() {
 // RegisterHandlers serves the methods for other servers on mux, which only they may reach.
 func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.CopyFiles.Handle(mux, g.copier.CopyFiles)
+	wire.GetCopyCapacity.Handle(mux, g.copier.GetCopyCapacity)
 	wire.GetPeerService.Handle(mux, g.getPeerService)
 	wire.UploadFoundFile.Handle(mux, g.uploadFoundFile)
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)

@@ -79,10 +79,9 @@ func TestWaitForSourceIsBoundedAndHoldsNoBuffer(t *testing.T) {
 				time.Sleep(test.stopTime)
 				c.peers[0].isStopped.Store(true)
 				time.Sleep(drainTime)
-				if !g.copier.Buffers.TryAcquire(replicate.BufferBytes) {
+				if g.copier.GetBufferedBytes() > 0 {
 					t.Fatal("a part that waits for its source holds a buffer")
 				}
-				g.copier.Buffers.Release(replicate.BufferBytes)
 			})
 		})
 	}

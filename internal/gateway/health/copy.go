@@ -121,6 +121,12 @@ func (p *Peer) ReserveCopyBacklog(ctx context.Context, source *Peer, length int6
 	}
 }
 
+// AddCopyBacklog counts a part that has been read without a reservation at the peer. The caller must call Release.
+func (p *Peer) AddCopyBacklog(length int64) *CopyReservation {
+	p.copyBacklog.Add(length)
+	return &CopyReservation{backlog: &p.copyBacklog, length: length}
+}
+
 // Confirm makes the part count until Release. It is called when the read has ended.
 func (r *CopyReservation) Confirm() {
 	if r == nil || r.expiry == nil {
@@ -132,10 +138,11 @@ func (r *CopyReservation) Confirm() {
 	r.expiry = nil
 }
 
-// Release ends the reservation.
+// Release ends the reservation. A further call does nothing.
 func (r *CopyReservation) Release() {
 	if r.Confirm(); r != nil {
 		r.backlog.Add(-r.length)
+		r.length = 0
 	}
 }
 

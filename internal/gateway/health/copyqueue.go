@@ -27,21 +27,49 @@ const atRiskShare = 3
 var fileSequence atomic.Uint64
 
 // CopyQueue is a weighted semaphore for the parts of copied files. Last copies go first, and never wait for the parts of
-// other files, so up to twice the capacity can be in use. Files at risk follow. Within those two classes, the file with
+// other files while maxBytes has room. Files at risk follow. Within those two classes, the file with
 // the fewest remaining bytes goes first, which completes the most files by any time. Routine parts go in order of arrival.
 type CopyQueue struct {
-	capacity int64
+	// lastCopyCapacity bounds the last copies, and maxBytes all parts.
+	lastCopyCapacity, maxBytes int64
 
-	mutex                    sync.Mutex
-	usedBytes, lastCopyBytes int64
-	urgent                   urgentWaiters
-	routine                  list.List
+	mutex sync.Mutex
+	// capacity is the use beyond which only last copies are admitted.
+	capacity                               int64
+	usedBytes, lastCopyBytes, waitingBytes int64
+	urgent                                 urgentWaiters
+	routine                                list.List
 	// atRiskCredit is the weight of the parts at risk that have passed routine ones, less what those have received in turn.
 	atRiskCredit int64
 }
 
-// NewCopyQueue returns an empty queue.
-func NewCopyQueue(capacity int64) *CopyQueue { return &CopyQueue{capacity: capacity} }
+// NewCopyQueue returns an empty queue in which last copies have capacity, and the other parts again.
+func NewCopyQueue(capacity int64) *CopyQueue {
+	return &CopyQueue{capacity: capacity, lastCopyCapacity: capacity, maxBytes: 2 * capacity}
+}
+
+// NewBoundedCopyQueue returns an empty queue that admits maxBytes in all, and only last copies until SetCapacity is called.
+func NewBoundedCopyQueue(maxBytes int64) *CopyQueue {
+	return &CopyQueue{lastCopyCapacity: maxBytes, maxBytes: maxBytes}
+}
+
+// SetCapacity changes the use beyond which only last copies are admitted. Admitted parts stay.
+func (q *CopyQueue) SetCapacity(capacity int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.capacity = min(capacity, q.maxBytes)
+	q.admitWaiters()
+}
+
+// CopyLoad has the weights of the admitted and of the waiting parts of a CopyQueue.
+type CopyLoad struct{ UsedBytes, WaitingBytes int64 }
+
+// GetLoad returns the present load.
+func (q *CopyQueue) GetLoad() CopyLoad {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return CopyLoad{q.usedBytes, q.waitingBytes}
+}
 
 type copyWaiter struct {
 	file   *FileProgress
@@ -58,7 +86,7 @@ type copyWaiter struct {
 func (q *CopyQueue) Acquire(ctx context.Context, weight int64, file *FileProgress) (release func(), err error) {
 	waiter := &copyWaiter{file: file, weight: weight, remainingBytes: file.remainingBytes.Load(), admitted: make(chan struct{})}
 	q.mutex.Lock()
-	if file.urgency == CopyRoutine {
+	if q.waitingBytes += weight; file.urgency == CopyRoutine {
 		waiter.element = q.routine.PushBack(waiter)
 	} else {
 		heap.Push(&q.urgent, waiter)
@@ -99,7 +127,7 @@ func (q *CopyQueue) addUsage(waiter *copyWaiter, sign int64) {
 }
 
 func (q *CopyQueue) removeWaiter(waiter *copyWaiter) {
-	if waiter.element != nil {
+	if q.waitingBytes -= waiter.weight; waiter.element != nil {
 		q.routine.Remove(waiter.element)
 	} else {
 		heap.Remove(&q.urgent, waiter.heapIndex)
@@ -120,11 +148,11 @@ func (q *CopyQueue) getNextWaiter() *copyWaiter {
 
 func (q *CopyQueue) admitWaiters() {
 	for waiter := q.getNextWaiter(); waiter != nil; waiter = q.getNextWaiter() {
-		usedBytes := q.usedBytes
+		freeBytes := q.capacity - q.usedBytes
 		if waiter.file.urgency == CopyLast {
-			usedBytes = q.lastCopyBytes
+			freeBytes = min(q.lastCopyCapacity-q.lastCopyBytes, q.maxBytes-q.usedBytes)
 		}
-		if usedBytes+waiter.weight > q.capacity {
+		if waiter.weight > freeBytes {
 			return
 		}
 		if waiter.file.urgency == CopyRoutine {

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/selwyn-commons/holdfast/internal/gateway/health"
 	"github.com/selwyn-commons/holdfast/internal/gateway/peerwrite"
@@ -19,30 +18,23 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const (
-	// BufferBytes is the capacity of Copier.Buffers.
-	BufferBytes = 128 << 20
-	// slowBufferBytes is the share of BufferBytes for parts from slow sources, and again for parts to slow destinations.
-	slowBufferBytes = 48 << 20
-)
-
 // Config is what a Copier depends on.
 type Config struct {
 	Key    crypt.Key
 	Shards *shardclient.Client
 	Health *health.Table
-	// Context ends all transfers.
-	Context     context.Context
-	CopiedBytes prometheus.Counter
+	// BufferBytes bounds the parts in memory. 0 means DefaultBufferBytes.
+	BufferBytes int64
+	// Context ends all transfers, and the goroutines that run through StartGoroutine.
+	Context        context.Context
+	StartGoroutine func(func())
+	CopiedBytes    prometheus.Counter
 }
 
 // Copier copies files between peers.
 type Copier struct {
-	// Buffers bounds the parts in memory.
-	Buffers *semaphore.Weighted
-
-	config                                    Config
-	slowSourceBuffers, slowDestinationBuffers *health.CopyQueue
+	config  Config
+	buffers *bufferBudget
 	// copyDestinations maps each running copyJob that has a destination to that peer's ID.
 	copyDestinations sync.Map
 	// appendObservers has the *appendRates of each running abandonSlowDestination as a key.
@@ -50,12 +42,15 @@ type Copier struct {
 }
 
 // New returns a Copier.
-func New(config Config) *Copier {
-	return &Copier{
-		config: config, Buffers: semaphore.NewWeighted(BufferBytes),
-		slowSourceBuffers: health.NewCopyQueue(slowBufferBytes), slowDestinationBuffers: health.NewCopyQueue(slowBufferBytes),
-	}
+func New(config Config) *Copier { return &Copier{config: config, buffers: newBufferBudget(config)} }
+
+// GetCopyCapacity serves wire.GetCopyCapacity.
+func (c *Copier) GetCopyCapacity(context.Context, *wire.Empty) (*wire.CopyCapacity, error) {
+	return &wire.CopyCapacity{TransferCount: c.buffers.estimateJobCapacity()}, nil
 }
+
+// GetBufferedBytes returns the size of the parts that are being read or written.
+func (c *Copier) GetBufferedBytes() int64 { return c.buffers.all.GetLoad().UsedBytes }
 
 // WriteContent writes to output the verified and decrypted bytes of a file that peerIDs have in a volume.
 func (c *Copier) WriteContent(ctx context.Context, volumeID uint64, peerIDs []uint64, cipher *crypt.FileCipher, file *wire.FileEntry, output io.Writer) error {

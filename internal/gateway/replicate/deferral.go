@@ -39,11 +39,9 @@ func (d *deferral) trackFile() (markBegun, markEnded func()) {
 func (j *copyJob) deferWhileSourceIsBusy(ctx context.Context) {
 	for delay := MaxQueueTime; syncutil.Sleep(ctx, delay); delay = deferralCheckInterval {
 		if j.deferral.runningFileCount.Load() == 0 && j.readingPartCount.Load() > 0 && j.copier.config.Health.GetPeer(j.getFirstSource()).IsSendingUrgentCopies() {
-			j.mutex.Lock()
-			if j.failure == nil {
-				j.failure = errDeferred
+			for _, result := range j.results {
+				result.recordCause(errDeferred)
 			}
-			j.mutex.Unlock()
 			j.abort()
 			return
 		}

@@ -20,7 +20,7 @@ const (
 	minRateRatio = 4
 )
 
-// abandonSlowDestination ends the job if its destination is slow. It decides once, before the job has read slowDestinationBytes.
+// abandonSlowDestination drops the request's own destination if it is slow. It decides once, before the job has read slowDestinationBytes.
 func (j *copyJob) abandonSlowDestination(ctx context.Context) {
 	rates := &appendRates{totals: map[uint64]appendTotals{}}
 	j.copier.appendObservers.Store(rates, nil)
@@ -49,11 +49,11 @@ func (j *copyJob) abandonSlowDestination(ctx context.Context) {
 	if transferredBytes >= slowDestinationBytes || excusedSampleCount > slowDestinationSampleCount/4 {
 		return
 	}
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	j.isDestinationFull.Store(true)
-	j.failure = fmt.Errorf("destination %016x took at most %d bytes in %v", j.request.DestinationPeerId, transferredBytes, time.Since(start).Round(time.Second))
-	j.abort()
+	if slow := j.destinations[0]; slow.isActive() {
+		slow.isFull.Store(true)
+		slow.result.recordCause(fmt.Errorf("destination %016x took at most %d bytes in %v", slow.peer.ID, transferredBytes, time.Since(start).Round(time.Second)))
+		j.dropDestination(slow)
+	}
 }
 
 // sharesUplink reports whether the gateway is copying to another destination too. Its own uplink may then be the limit.

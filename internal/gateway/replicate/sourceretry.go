@@ -45,6 +45,12 @@ func (j *copyJob) addSourceRetries(transferPart func(context.Context, int64) err
 	}
 }
 
+// sendProbe makes a call that a peer answers at once.
+func sendProbe(ctx context.Context, caller link.Caller) error {
+	_, err := wire.Locate.Call(ctx, caller, &wire.LocateRequest{})
+	return err
+}
+
 // waitForSource reports whether one of sourceIndexes answered a probe before deadline, and clears that source's failure.
 func (j *copyJob) waitForSource(ctx context.Context, sourceIndexes []int, deadline time.Time) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -52,10 +58,6 @@ func (j *copyJob) waitForSource(ctx context.Context, sourceIndexes []int, deadli
 	// abandonSlowDestination must not attribute this time to the destination.
 	j.readingPartCount.Add(1)
 	defer j.readingPartCount.Add(-1)
-	sendProbe := func(ctx context.Context, caller link.Caller) error {
-		_, err := wire.Locate.Call(ctx, caller, &wire.LocateRequest{})
-		return err
-	}
 	for len(sourceIndexes) > 0 && syncutil.Sleep(ctx, sourceProbeInterval) {
 		for _, index := range sourceIndexes {
 			if j.copier.config.Health.GetPeer(j.request.SourcePeerIds[index]).GuardCall(ctx, sourceProbeTimeout, sendProbe) == nil {

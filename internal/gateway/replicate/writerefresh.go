@@ -24,12 +24,15 @@ type writeRefresher struct {
 	appendTime time.Time
 }
 
-func (r *writeRefresher) recordAppend(index int64, part peerwrite.Part) {
+// recordAppend reports whether it retains the bytes of part.
+func (r *writeRefresher) recordAppend(index int64, part peerwrite.Part) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.appendTime = time.Now(); r.part.Data == nil || len(part.Data) < len(r.part.Data) {
 		r.part, r.index = part, index
+		return true
 	}
+	return false
 }
 
 // run returns when ctx ends.
