@@ -8,6 +8,10 @@ import (
 
 // Sleep waits for duration or until ctx ends. It returns false if ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) bool {
+	// An expired timer runs on the caller's thread, which can abort the race detector under testing/synctest.
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {

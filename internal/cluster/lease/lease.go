@@ -26,7 +26,7 @@ type Kind struct {
 	Duration, RenewInterval time.Duration
 	// callTimeout bounds a call's time without progress. It exceeds RenewInterval, for which a Server holds a call.
 	callTimeout time.Duration
-	// A Server holds each call for at least callSpacing times the number of waiting ones, which bounds their rate.
+	// A Server holds each call for at least callSpacing times the number of other gateways, which bounds the calls' rate.
 	callSpacing time.Duration
 }
 

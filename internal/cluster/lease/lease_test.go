@@ -168,7 +168,6 @@ func TestMessagesGrowWithGatewaysPlusShards(t *testing.T) {
 
 func TestFrequentDeletesShareCalls(t *testing.T) {
 	const gatewayCount = 32
-	var symptom error
 	runCluster(t, Files, gatewayCount, 1, func(t *testing.T, c *testCluster) {
 		time.Sleep(Files.GetMaxWait())
 		c.callCount.Store(0)
@@ -184,10 +183,9 @@ func TestFrequentDeletesShareCalls(t *testing.T) {
 		deletes.Wait()
 		c.requireLeases(t, c.shards...)
 		if callCount, limit := c.callCount.Load(), int64(2*time.Second/Files.callSpacing); callCount > limit {
-			symptom = fmt.Errorf("1,000 deletes in a second caused %d calls; expected at most %d", callCount, limit)
+			t.Errorf("1,000 deletes in a second caused %d calls; expected at most %d", callCount, limit)
 		}
 	})
-	testutil.ExpectIntermittentFailure(t, "frequent deletes share fewer lease calls under some schedules", symptom)
 }
 
 func TestSlowShardKeepsItsLeaseAndStalledShardAffectsNoOther(t *testing.T) {

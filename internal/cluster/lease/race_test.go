@@ -2,7 +2,4 @@
 
 package lease
 
-import "runtime"
-
-// With several processors, the race detector itself sometimes aborts in these simulations, with "ThreadSanitizer: CHECK failed".
-func init() { runtime.GOMAXPROCS(1) }
+import _ "github.com/selwyn-commons/holdfast/internal/base/testutil/singlethread"

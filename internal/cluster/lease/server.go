@@ -45,13 +45,19 @@ type Server struct {
 	tables map[uint32]*Table
 	// wakeups has the channel of each gateway's waiting call.
 	wakeups map[uint64]chan struct{}
+	// callers has the gateways that have called since the end of the last round. previousCallerCount is their number at that time.
+	callers             map[uint64]struct{}
+	previousCallerCount int
 	// roundEnd is closed, and replaced, when the next round of confirmations has ended.
 	roundEnd chan struct{}
 }
 
 // StartServer serves kind on mux until Close.
 func StartServer(kind Kind, mux *link.Mux, logger *slog.Logger) *Server {
-	s := &Server{kind: kind, logger: logger, clockID: rand.Uint64() | 1, origin: time.Now(), wakeups: map[uint64]chan struct{}{}, roundEnd: make(chan struct{})}
+	s := &Server{
+		kind: kind, logger: logger, clockID: rand.Uint64() | 1, origin: time.Now(),
+		wakeups: map[uint64]chan struct{}{}, callers: map[uint64]struct{}{}, roundEnd: make(chan struct{}),
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startGoroutine(s.runRounds)
 	kind.Method.Handle(mux, s.renewLeases)
@@ -150,7 +156,8 @@ func (s *Server) runRounds(ctx context.Context) {
 		}
 		s.mutex.Lock()
 		close(s.roundEnd)
-		s.roundEnd = make(chan struct{})
+		s.roundEnd, s.previousCallerCount = make(chan struct{}), len(s.callers)
+		clear(s.callers)
 		s.mutex.Unlock()
 	}
 }
@@ -210,8 +217,10 @@ func (s *Server) renewLeases(ctx context.Context, request *wire.RenewLeasesReque
 func (s *Server) waitForAnswer(ctx context.Context, c call) error {
 	wakeup, gatewayID := make(chan struct{}, 1), c.request.GatewayId
 	s.mutex.Lock()
-	holdTime, roundEnd := min(time.Duration(len(s.wakeups))*s.kind.callSpacing, s.kind.RenewInterval/2), s.roundEnd
-	s.wakeups[gatewayID] = wakeup
+	s.wakeups[gatewayID], s.callers[gatewayID] = wakeup, struct{}{}
+	// The waiting calls would be too few, because they omit the gateways whose answer or next call is in transit.
+	otherCount := max(len(s.callers), s.previousCallerCount) - 1
+	holdTime, roundEnd := min(time.Duration(otherCount)*s.kind.callSpacing, s.kind.RenewInterval/2), s.roundEnd
 	s.mutex.Unlock()
 	s.remainingRounds.Store(roundsAfterCall)
 	defer func() {
