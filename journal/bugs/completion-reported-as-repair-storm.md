@@ -36,10 +36,15 @@ Reports have a new field. A coordinator of the fourth release ignores it, so dur
 
 ## A report that ends with its gateway
 
-If the gateway crashes or is cut off before its report, and the holder loses the copy before the leader's next inventory or delivery, the leader still delivers it again. The checker would report that.
+If the gateway crashes or is cut off before its report, and the holder loses the copy before the leader's next inventory or delivery, the leader delivered it again. The checker would report that.
 
-No fix keeps both promises. Take two runs in which the gateway crashes after the acknowledgement, and the peer restarts on the disk that it had before the upload. In one the write had arrived, and in the other it had not.
+No fix covers every such loss. Take two runs in which the gateway crashes after the acknowledgement, and the peer restarts on the disk that it had before the upload. In one the write had arrived, and in the other it had not.
 Every surviving state is equal in both. The second needs the delivery to complete its first `target` copies, and the first forbids it.
 
-Cancelling the undelivered copies of a peer whose inventory shows other losses would cover most wipes, and was not built. It also cancels copies that never arrived, so it leaves files with fewer copies to save one transfer.
-The file never exceeds `target` here. `TestWipedHolderGetsNoUnreportedInitialCopyAgain` is the expected failure.
+**Fix.** An inventory that shows a lost copy also cancels the peer's unlisted, undelivered copies in that shard. They are treated like its other losses, and replaced only below `floor`.
+This was first rejected, because it also cancels copies that never arrived. But those files end with one copy less, exactly like the other files on that disk, and only uploads of the last seconds are affected.
+
+A disk that shows no other loss still gets the copy, since it looks like a new peer's, or like one that the write never reached. That completes the file's `target`, and never exceeds it.
+
+**Tests.** `TestWipedHolderGetsNoUnreportedInitialCopyAgain` fails without the fix. As an expected failure it had a holder without any other file; it now has one earlier file, where seed 19's had 258.
+`TestHolderWithoutLossesGetsUndeliveredCopyAfterReturn` keeps the former set-up.

@@ -132,10 +132,21 @@ func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSl
 		return isDuplicateCopy(table, slot, others)
 	}
 	if !j.isForUpload {
+		if slot.hasCopy && !j.isForRepair && !j.leavesEnoughCopies(table, others) {
+			return false
+		}
 		return !slot.isReadable || len(filterSlots(slots, fileSlot.mayBeFilled)) > j.slotCount
 	}
 	keepsTargets := countSlotGroups(table, others, j.isUploadTarget) == countSlotGroups(table, slots, j.isUploadTarget)
 	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slot, slots, others))
+}
+
+// leavesEnoughCopies reports whether the copies on record in remaining fill the limit, or span three churn groups.
+// Any other slot may be empty, as after an unconfirmed write or removal, so it cannot replace a copy.
+func (j *trimJob) leavesEnoughCopies(table *peertable.Table, remaining []fileSlot) bool {
+	hasCopy := func(slot fileSlot) bool { return slot.hasCopy }
+	return len(filterSlots(remaining, hasCopy)) >= j.slotCount ||
+		countSlotGroups(table, remaining, hasCopy) == wire.AcknowledgementGroups
 }
 
 // isDuplicateCopy reports whether others has three readable copies, and one of them stays and is in the churn group of slot's.

@@ -100,6 +100,9 @@ func (r *reconciler) recordInventory(ctx context.Context, peerID uint64, volumeI
 	if len(losses) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(stored)), func(files seqset.Set) bool { return !files.IsEmpty() }) {
 		r.PeerTable.NoteLostDisk(peerID)
 	}
+	if len(losses) > 0 {
+		losses = append(cancelUndeliveredCopies(volumes, peerID, listed), losses...)
+	}
 	for batch := range slices.Chunk(losses, maxUpdatesPerCommand) {
 		if err := r.updateCopies(ctx, &catalogpb.UpdateCopies{Updates: batch}); err != nil {
 			return readBacks{}, err
@@ -114,6 +117,22 @@ func (r *reconciler) recordInventory(ctx context.Context, peerID uint64, volumeI
 		err = fmt.Errorf("%w: %w", errFalseInventory, err)
 	}
 	return readBacks{peerID, rechecks, claims}, err
+}
+
+// cancelUndeliveredCopies returns the updates for a peer that has lost copies. An unlisted initial copy may be one of
+// them, whose report ended with its gateway, so it too is replaced only below floor.
+func cancelUndeliveredCopies(volumes map[uint64]*catalog.Volume, peerID uint64, listed map[uint64]seqset.Set) (updates []*catalogpb.CopyUpdate) {
+	for _, volume := range volumes {
+		holder := volume.FindPeer(peerID)
+		if holder == nil {
+			continue
+		}
+		// A copy without a slot was never written, or has been refused and goes to another peer.
+		if files := holder.SelectReserved(holder.Undelivered).Subtract(listed[volume.ID]); !files.IsEmpty() {
+			updates = append(updates, &catalogpb.CopyUpdate{VolumeId: volume.ID, PeerId: peerID, Placement: holder.Placement, Cancelled: []byte(files)})
+		}
+	}
+	return updates
 }
 
 // compareInventory returns the copies on record that a peer did not list, and the live files that only the peer lists.

@@ -2,6 +2,8 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,17 +34,49 @@ func (n removalLosingNetwork) Route(peerID uint64) link.Caller {
 	})
 }
 
-// requireUncertainSlotCostsOneCopy requires copyLimit-1 copies until the holder of an empty slot expires, and then copyLimit.
-func (s *simulation) requireUncertainSlotCostsOneCopy(file *simulatedFile, copyLimit int) {
+// requireUncertainSlotKeepsThreeGroups requires copies in three churn groups until the holder of an empty slot has expired,
+// and then the copy limit.
+func (s *simulation) requireUncertainSlotKeepsThreeGroups(file *simulatedFile) {
 	s.t.Helper()
 	for start := time.Now(); time.Since(start) < departureTimeout+policyDay; time.Sleep(oracleInterval) {
-		s.requireReadable(copyLimit-1, file)
+		if copies := s.listReadableCopies(file); s.countGroups(copies) < requiredGroupCount {
+			s.t.Fatalf("the file is readable on the peers %v; expected three churn groups", copies)
+		}
 	}
-	s.requireReadable(copyLimit, file)
+	s.requireReadable(s.settings.GetCopyLimit(), file)
 }
 
-func TestUnconfirmedRemovalOfSurplusCopyCostsAtMostOneCopy(t *testing.T) {
-	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+// runAtLowLimits runs a test at the copy limits of 3 and 4, with an equal floor. Only the second has a copy beyond three churn groups.
+func runAtLowLimits(t *testing.T, run func(s *simulation, copyLimit int)) {
+	for _, copyLimit := range []int{3, 4} {
+		t.Run(fmt.Sprint("limit ", copyLimit), func(t *testing.T) {
+			runSimulation(t, layout{12, 12, uint32(copyLimit), 0}, func(s *simulation) {
+				s.stopLeader()
+				s.stopPeerTable()
+				s.settings.Floor = s.settings.Target
+				s.startPeerTable()
+				s.startLeader()
+				run(s, copyLimit)
+			})
+		})
+	}
+}
+
+// requireLimitBesideUnconfirmedCopy follows the return of an expired holder while unconfirmedID is offline. The excess ends
+// at once if three churn groups remain without that peer's copy, and otherwise at its return.
+func (s *simulation) requireLimitBesideUnconfirmedCopy(file *simulatedFile, unconfirmedID uint64) {
+	s.t.Helper()
+	time.Sleep(policyHour) // The clock is virtual.
+	copyLimit := s.settings.GetCopyLimit()
+	if copies, expected := s.listDiskCopies(file), max(copyLimit, requiredGroupCount+1); len(copies) != expected {
+		s.t.Fatalf("while peer %d is offline, the peers %v have copies; expected %d", unconfirmedID, copies, expected)
+	}
+	s.setOnline(true, unconfirmedID)
+	s.waitForCondition("the file is at its limit", policyHour, func() bool { return len(s.listDiskCopies(file)) == copyLimit })
+}
+
+func TestUnconfirmedRemovalOfSurplusCopyLeavesThreeGroups(t *testing.T) {
+	runAtLowLimits(t, func(s *simulation, copyLimit int) {
 		var hasStopped atomic.Bool
 		s.configureTerm = func(_ context.Context, config *Config) {
 			config.Network = removalLosingNetwork{config.Network, s, &hasStopped}
@@ -52,13 +86,11 @@ func TestUnconfirmedRemovalOfSurplusCopyCostsAtMostOneCopy(t *testing.T) {
 		file := s.uploadFiles(1, 1000)[0]
 		returning := s.listDiskCopies(file)[0]
 		s.setOnline(false, returning)
-		time.Sleep(4 * policyDay)
-		if copies := s.listDiskCopies(file); len(copies) != 4 {
-			s.t.Fatalf("the peers %v have copies; expected the expired holder and three others", copies)
-		}
+		s.waitForCondition("the expired holder is replaced", 20*policyDay, func() bool { return len(s.listDiskCopies(file)) > copyLimit })
+		time.Sleep(policyHour)
 		s.setOnline(true, returning)
 		s.waitForCondition("a holder removes its copy", time.Minute, hasStopped.Load)
-		s.requireUncertainSlotCostsOneCopy(file, 3)
+		s.requireUncertainSlotKeepsThreeGroups(file)
 	})
 }
 
@@ -84,8 +116,20 @@ func (n destinationLosingNetwork) RouteToGateway(peerID uint64) (link.Caller, er
 	}), nil
 }
 
-func TestSlotOfInterruptedRepairCostsAtMostOneCopy(t *testing.T) {
-	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+// replaceExpiredHolder returns a file that is at the copy limit without its first holder, which has expired, and its first holders.
+func (s *simulation) replaceExpiredHolder() (*simulatedFile, []uint64) {
+	file := s.uploadFiles(40, smallFileSize)[0]
+	holderIDs := s.listDiskCopies(file)
+	s.setOnline(false, holderIDs[0])
+	s.waitForCondition("the expired holder is replaced", 20*policyDay, func() bool {
+		return len(s.listReadableCopies(file)) == s.settings.GetCopyLimit()
+	})
+	time.Sleep(policyHour) // The clock is virtual.
+	return file, holderIDs
+}
+
+func TestSlotOfInterruptedRepairLeavesThreeGroups(t *testing.T) {
+	runAtLowLimits(t, func(s *simulation, copyLimit int) {
 		var hasStopped atomic.Bool
 		s.configureTerm = func(_ context.Context, config *Config) {
 			config.Network = destinationLosingNetwork{config.Network, s, &hasStopped}
@@ -93,44 +137,35 @@ func TestSlotOfInterruptedRepairCostsAtMostOneCopy(t *testing.T) {
 		s.stopLeader()
 		s.startLeader()
 		hasStopped.Store(true)
-		file := s.uploadFiles(40, smallFileSize)[0]
-		holderIDs := s.listDiskCopies(file)
-		returning := holderIDs[0]
-		s.setOnline(false, returning)
-		time.Sleep(4 * policyDay) // The clock is virtual.
-		s.requireReadable(3, file)
+		file, holderIDs := s.replaceExpiredHolder()
 		hasStopped.Store(false)
 		s.loseFile(true, file, holderIDs[1])
 		s.waitForCondition("a repair loses its destination", 5*policyDay, hasStopped.Load)
-		if copies := s.listDiskCopies(file); len(copies) != 3 {
-			s.t.Fatalf("the peers %v have copies; expected the expired holder and two others", copies)
+		if copies := s.listDiskCopies(file); len(copies) != copyLimit {
+			s.t.Fatalf("the peers %v have copies; expected %d, including the expired holder's", copies, copyLimit)
 		}
-		s.setOnline(true, returning)
-		s.requireUncertainSlotCostsOneCopy(file, 3)
+		s.setOnline(true, holderIDs[0])
+		s.requireUncertainSlotKeepsThreeGroups(file)
 	})
 }
 
-// The leader receives the same messages as in TestSlotOfInterruptedRepairCostsAtMostOneCopy, but the slot is filled.
+// The leader receives the same messages as in TestSlotOfInterruptedRepairLeavesThreeGroups, but the slot is filled.
 func TestSlotOfUnconfirmedRepairCountsTowardLimit(t *testing.T) {
-	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+	runAtLowLimits(t, func(s *simulation, copyLimit int) {
 		var losesAnswer atomic.Bool
 		s.configureTerm = func(_ context.Context, config *Config) {
 			config.Network = copyLosingNetwork{config.Network, s, &losesAnswer}
 		}
 		s.stopLeader()
 		s.startLeader()
-		file := s.uploadFiles(40, smallFileSize)[0]
-		holderIDs := s.listDiskCopies(file)
-		s.setOnline(false, holderIDs[0])
-		time.Sleep(4 * policyDay) // The clock is virtual.
-		s.requireReadable(3, file)
+		file, holderIDs := s.replaceExpiredHolder()
 		losesAnswer.Store(true)
 		s.loseFile(true, file, holderIDs[1])
 		s.waitForCondition("a repair loses its answer", 5*policyDay, func() bool { return !losesAnswer.Load() })
-		if copies := s.listDiskCopies(file); len(copies) != 4 {
-			s.t.Fatalf("the peers %v have copies; expected the expired holder and three others", copies)
+		if copies := s.listDiskCopies(file); len(copies) != copyLimit+1 || !slices.Contains(copies, holderIDs[1]) {
+			s.t.Fatalf("the peers %v have copies; expected %d, including peer %d", copies, copyLimit+1, holderIDs[1])
 		}
 		s.setOnline(true, holderIDs[0])
-		s.waitForCondition("the file is at its limit", time.Minute, func() bool { return len(s.listDiskCopies(file)) == 3 })
+		s.requireLimitBesideUnconfirmedCopy(file, holderIDs[1])
 	})
 }

@@ -86,15 +86,10 @@ func (n copyLosingNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 }
 
 func TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit(t *testing.T) {
-	runSimulation(t, layout{24, 6, 3, 0}, func(s *simulation) {
+	runAtLowLimits(t, func(s *simulation, copyLimit int) {
 		var isActive atomic.Bool
-		files := s.uploadFiles(40, smallFileSize)
-		file := files[0]
-		holderIDs := s.listDiskCopies(file)
+		file, holderIDs := s.replaceExpiredHolder()
 		expiredID, repairedID := holderIDs[0], holderIDs[1]
-		s.setOnline(false, expiredID)
-		time.Sleep(4 * policyDay) // The clock is virtual.
-		s.requireReadable(3, file)
 		s.configureTerm = func(_ context.Context, config *Config) {
 			config.Network = copyLosingNetwork{config.Network, s, &isActive}
 		}
@@ -103,14 +98,11 @@ func TestUnconfirmedRepairOfRestoredSlotCountsTowardLimit(t *testing.T) {
 		isActive.Store(true)
 		s.loseFile(true, file, repairedID)
 		s.waitForCondition("a repair loses its answer", policyDay, func() bool { return !isActive.Load() })
-		if copies := s.listDiskCopies(file); len(copies) != 4 || !slices.Contains(copies, repairedID) {
-			s.t.Fatalf("the peers %v have copies; expected 4, including peer %d", copies, repairedID)
+		if copies := s.listDiskCopies(file); len(copies) != copyLimit+1 || !slices.Contains(copies, repairedID) {
+			s.t.Fatalf("the peers %v have copies; expected %d, including peer %d", copies, copyLimit+1, repairedID)
 		}
 		s.setOnline(true, expiredID)
-		time.Sleep(policyHour)
-		if copies := s.listDiskCopies(file); len(copies) != 3 {
-			s.t.Fatalf("after the return of peer %d, the peers %v have copies; expected the limit of 3", expiredID, copies)
-		}
+		s.requireLimitBesideUnconfirmedCopy(file, repairedID)
 	})
 }
 

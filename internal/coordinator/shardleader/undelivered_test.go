@@ -2,12 +2,10 @@ package shardleader
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -149,19 +147,25 @@ func TestLateReportRestoresNoCorruptCopy(t *testing.T) {
 	})
 }
 
-// The report ends with its gateway, so the leader cannot tell the lost copy from one that never arrived.
+// The report ends with its gateway, so only the holder's other losses show that the copy may have existed.
 func TestWipedHolderGetsNoUnreportedInitialCopyAgain(t *testing.T) {
+	runSimulation(t, layout{8, 8, 8, 4}, func(s *simulation) {
+		s.uploadFiles(1, smallFileSize)
+		file, report := s.wipeLastHolder(7)
+		s.setOnline(true, report.PeerId)
+		time.Sleep(time.Minute)
+		if copies := s.listDiskCopies(file); len(copies) != 7 || slices.Contains(copies, report.PeerId) {
+			t.Errorf("the file is on peers %v after peer %d was wiped; expected the other 7 holders", copies, report.PeerId)
+		}
+	})
+}
+
+// An empty disk without a lost copy is that of a new peer, whose first write never arrived.
+func TestHolderWithoutLossesGetsUndeliveredCopyAfterReturn(t *testing.T) {
 	runSimulation(t, layout{18, 6, 8, 4}, func(s *simulation) {
 		file, report := s.wipeLastHolder(7)
 		s.setOnline(true, report.PeerId)
 		time.Sleep(time.Minute)
-		var symptom error
-		switch copies := s.listDiskCopies(file); {
-		case len(copies) == 8 && slices.Contains(copies, report.PeerId):
-			symptom = fmt.Errorf("peer %d got its copy again beside 7 reachable ones", report.PeerId)
-		case len(copies) != 7:
-			s.t.Fatalf("the file is on peers %v after peer %d was wiped; expected no new holder", copies, report.PeerId)
-		}
-		testutil.ExpectFailure(s.t, "a wiped holder gets an unreported initial copy again", symptom)
+		s.requireTargetCopies(file)
 	})
 }

@@ -44,7 +44,7 @@ func (n fileOmittingNetwork) RouteToGateway(peerID uint64) (link.Caller, error) 
 	}), nil
 }
 
-// partialRepair is a file with a limit of three, two online copies, an expired holder, and an empty slot at destinationID.
+// partialRepair is a file without spare slots that has an expired holder, and an empty slot at destinationID.
 type partialRepair struct {
 	*simulation
 	file                     *simulatedFile
@@ -66,7 +66,7 @@ func startPartialRepair(s *simulation) *partialRepair {
 	r.expiredID = holderIDs[0]
 	r.omitted.Store(r.file)
 	s.setOnline(false, r.expiredID)
-	s.waitForCondition("a new holder has the other files", 5*policyDay, func() bool {
+	s.waitForCondition("a new holder has the other files", 20*policyDay, func() bool {
 		holders := s.group.shard.GetVolume(r.file.volumeID).Holders
 		last := holders[len(holders)-1]
 		r.destinationID = last.PeerID
@@ -75,32 +75,38 @@ func startPartialRepair(s *simulation) *partialRepair {
 	return r
 }
 
-// requireLimitAfterReturn requires that the expired holder's return leaves neither more nor fewer copies than the limit.
-func (r *partialRepair) requireLimitAfterReturn(expectedInitialCount int) {
+// returnExpiredHolder first takes the destination offline.
+func (r *partialRepair) returnExpiredHolder(expectedInitialCount int) {
 	r.setOnline(false, r.destinationID)
 	time.Sleep(time.Second) // The clock is virtual.
 	if copies := r.listDiskCopies(r.file); len(copies) != expectedInitialCount {
 		r.t.Fatalf("before the return, the peers %v have copies; expected %d", copies, expectedInitialCount)
 	}
 	r.setOnline(true, r.expiredID)
+}
+
+// requireLimitAfterReturn requires that the expired holder's return leaves neither more nor fewer copies than the limit.
+func (r *partialRepair) requireLimitAfterReturn() {
+	copyLimit := r.settings.GetCopyLimit()
+	r.returnExpiredHolder(copyLimit)
 	time.Sleep(policyHour)
-	if copies := r.listDiskCopies(r.file); len(copies) != 3 {
-		r.t.Fatalf("after the return of peer %d, the peers %v have copies; expected 3", r.expiredID, copies)
+	if copies := r.listDiskCopies(r.file); len(copies) != copyLimit {
+		r.t.Fatalf("after the return of peer %d, the peers %v have copies; expected %d", r.expiredID, copies, copyLimit)
 	}
 	r.setOnline(true, r.destinationID)
 	r.waitForCondition("the excess ends", policyHour, func() bool {
 		leader := r.leader.Load()
 		return leader.listExcess(leader.getVolume(r.file.volumeID)).IsEmpty()
 	})
-	r.requireReadable(3, r.file)
+	r.requireReadable(copyLimit, r.file)
 }
 
 func TestSlotOfUnsentFileCausesNoRemoval(t *testing.T) {
-	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) { startPartialRepair(s).requireLimitAfterReturn(3) })
+	runAtLowLimits(t, func(s *simulation, _ int) { startPartialRepair(s).requireLimitAfterReturn() })
 }
 
 func TestSlotOfUnsentFileCountsAfterUnconfirmedRetry(t *testing.T) {
-	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+	runAtLowLimits(t, func(s *simulation, copyLimit int) {
 		r := startPartialRepair(s)
 		s.withLock(func() {
 			s.onBatch = func(request *wire.CopyFilesRequest) {
@@ -108,33 +114,38 @@ func TestSlotOfUnsentFileCountsAfterUnconfirmedRetry(t *testing.T) {
 			}
 		})
 		r.omitted.Store(nil)
-		s.waitForCondition("the retry stores the file", policyDay, func() bool { return len(s.listDiskCopies(r.file)) == 4 })
-		r.requireLimitAfterReturn(4)
+		s.waitForCondition("the retry stores the file", policyDay, func() bool { return len(s.listDiskCopies(r.file)) > copyLimit })
+		r.returnExpiredHolder(copyLimit + 1)
+		s.requireLimitBesideUnconfirmedCopy(r.file, r.destinationID)
 	})
 }
 
 func TestSlotOfUnsentFileCountsAfterUnconfirmedUpload(t *testing.T) {
-	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+	runAtLowLimits(t, func(s *simulation, copyLimit int) {
 		r, leader := startPartialRepair(s), s.leader.Load()
 		entries, _, err := leader.readManifest(r.file.volumeID, seqset.Of(r.file.generation), 1, unlimitedBytes)
 		s.require(err)
-		response, err := leader.BeginUpload(s.t.Context(), &wire.BeginUploadRequest{FileId: entries[0].FileId, SealedSize: entries[0].SealedSize})
+		// Two working holders remain, so the upload needs the empty slot.
+		failedPeerIDs := s.listReadableCopies(r.file)[2:]
+		request := &wire.BeginUploadRequest{FileId: entries[0].FileId, SealedSize: entries[0].SealedSize, FailedPeerIds: failedPeerIDs}
+		response, err := leader.BeginUpload(s.t.Context(), request)
 		s.require(err)
 		for _, target := range response.Targets {
 			s.withLock(func() { s.appendFile(target.PeerId, r.file.volumeID, target.Placement, r.file.generation, false) })
 		}
-		r.requireLimitAfterReturn(4)
+		r.returnExpiredHolder(copyLimit + 1)
+		s.requireLimitBesideUnconfirmedCopy(r.file, r.destinationID)
 	})
 }
 
 func TestSlotOfUnsentFileCausesNoRemovalAfterElection(t *testing.T) {
-	runSimulation(t, layout{12, 12, 3, 0}, func(s *simulation) {
+	runAtLowLimits(t, func(s *simulation, _ int) {
 		r := startPartialRepair(s)
 		s.setOnline(false, r.destinationID)
 		time.Sleep(time.Second) // The clock is virtual.
 		s.stopLeader()
 		s.startLeader()
-		r.requireLimitAfterReturn(3)
+		r.requireLimitAfterReturn()
 	})
 }
 
