@@ -34,6 +34,8 @@ type Status struct {
 	// ChurnGroupsAccepting counts the churn groups with an online peer that has space for new files.
 	ChurnGroupsAccepting int64 `json:"churn_groups_accepting"`
 	AcceptingUploads     bool  `json:"accepting_uploads"`
+	// Capacity is nil while nothing limits the uploads, as before three peers have joined.
+	Capacity *Capacity `json:"capacity,omitempty"`
 	// OutdatedPeerCount counts the unexpired peers that must be upgraded before they get copies or can leave.
 	// OutdatedPeers has the names of at most 100 of them.
 	OutdatedPeerCount int64    `json:"outdated_peer_count"`

@@ -78,7 +78,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Fewer than three churn groups are online with free space."
+          summary: "The capacity is used up, or fewer than three churn groups are online with free space."
       - alert: HoldfastUploadsRefused
         expr: sum by (reason) (rate(holdfast_gateway_upload_refusals_total{reason=~"unavailable|catalog|overloaded"}[10m])) > 0.01
         for: 10m
@@ -106,13 +106,19 @@ groups:
         for: 6h
         labels: {severity: warning}
         annotations:
-          summary: "The peers' free quota lasts {{ $value | humanizeDuration }}."
+          summary: "At the last week's growth, uploads will be refused in {{ $value | humanizeDuration }}."
       - alert: HoldfastQuotaNearlyFull
-        expr: max(holdfast_cluster_free_bytes) / max(holdfast_cluster_quota_bytes) < 0.1
+        expr: min(holdfast_cluster_capacity_room_bytes / holdfast_cluster_capacity_limit_bytes) < 0.2
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "Only {{ $value | humanizePercentage }} of the peers' quota is free."
+          summary: "Only {{ $value | humanizePercentage }} of the capacity for files is left."
+      - alert: HoldfastRepairSpaceLow
+        expr: min(holdfast_cluster_repairable_loss_ratio) < 0.25
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The peers' free space can repair a loss of only {{ $value | humanizePercentage }} of them."
       - alert: HoldfastCacheLeaseMissing
         expr: holdfast_gateway_leased_shards < holdfast_cluster_shards
         for: 5m

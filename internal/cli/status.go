@@ -78,7 +78,9 @@ func formatReadCounts(reads client.ReadCounts) string {
 
 func formatStatus(status client.Status) string {
 	uploads := "accepted"
-	if !status.AcceptingUploads {
+	if status.Capacity != nil && status.Capacity.IsFull {
+		uploads = "refused: the peers' remaining space is needed to keep the stored files safe"
+	} else if !status.AcceptingUploads {
 		uploads = fmt.Sprintf("refused: %d churn groups have an online peer with free space; %d are needed", status.ChurnGroupsAccepting, wire.AcknowledgementGroups)
 	}
 	var text strings.Builder
@@ -86,7 +88,7 @@ func formatStatus(status client.Status) string {
 	if status.OutdatedPeerCount > 0 {
 		fmt.Fprintf(&text, "Outdated: %d peers get no copies and cannot leave until they are upgraded: %q\n", status.OutdatedPeerCount, status.OutdatedPeers)
 	}
-	fmt.Fprintf(&text, "Uploads:  %s\n", uploads)
+	fmt.Fprintf(&text, "Uploads:  %s\n%s", uploads, formatCapacity(status.Capacity))
 	fmt.Fprintf(&text, "Files:    %d (%s) in %d volumes; %d unreachable\n", status.FileCount, cliutil.FormatBytes(status.StoredBytes), status.VolumeCount, status.UnreachableFiles)
 	fmt.Fprintf(&text, "Versions: %d retained (%s)\n", status.VersionCount, cliutil.FormatBytes(status.VersionBytes))
 	fmt.Fprintf(&text, "Copies:   mean %.1f, maximum %d; %d files over the limit\n", status.MeanCountedCopies, status.MaxCountedCopies, status.OverLimitFiles)

@@ -161,6 +161,16 @@ func (p *Planner) SelectAdditionalHolder(holders []PeerIndex, volumeBytes int64,
 	return s.best, isFound
 }
 
+// HasFurtherUploadHolder reports whether SelectHolders could select a peer other than holders.
+func (p *Planner) HasFurtherUploadHolder(holders []PeerIndex, volumeBytes int64) bool {
+	p.loads = extendSlice(p.loads, p.population.countPeers())
+	prices := pricing{volumeBytes: volumeBytes}
+	return slices.ContainsFunc(p.population.candidates, func(index PeerIndex) bool {
+		return p.population.HasUploadRoom(index, volumeBytes) && prices.hasCapacity(&p.population.profiles[index], p.loads[index]) &&
+			!slices.Contains(holders, index)
+	})
+}
+
 // HasCapacity reports whether a search for a new holder of a last copy of volumeBytes would find capacity on a peer.
 func (p *Planner) HasCapacity(index PeerIndex, volumeBytes int64) bool {
 	p.loads = extendSlice(p.loads, p.population.countPeers())

@@ -55,6 +55,7 @@ type Population struct {
 	// bandShares holds each band's fraction of the ranked peers. bandRevision counts the rankings.
 	bandShares   [bandCount]float32
 	bandRevision int
+	capacity     *Capacity
 }
 
 type peerStatus struct {
@@ -107,7 +108,7 @@ type peerRecord struct {
 
 // NewPopulation returns an empty Population. The settings must have passed Validate.
 func NewPopulation(settings Settings) *Population {
-	p := &Population{settings: settings, labels: newLabelTable()}
+	p := &Population{settings: settings, labels: newLabelTable(), capacity: unlimitedCapacity}
 	p.calibration.updateFactors(1)
 	p.updateSurvivalModels(1)
 	return p

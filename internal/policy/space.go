@@ -51,8 +51,8 @@ func (p *Planner) isReserveExpired(volume *Volume) bool {
 
 // peerSpace is what a peer has reported about its disk. The zero value is a peer without a report, which has room.
 type peerSpace struct {
-	isReported              bool
-	freeBytes, reserveBytes int64
+	isReported                          bool
+	totalBytes, freeBytes, reserveBytes int64
 }
 
 func (s peerSpace) hasRoom(bytes int64, reserveShare float64) bool {
@@ -68,7 +68,8 @@ func (s peerSpace) computeRoom(reserveShare float64) int64 {
 
 // SetSpace records the bytes that a peer stores for all shards, and those that it can still take.
 func (p *Population) SetSpace(index PeerIndex, usedBytes, freeBytes int64) {
-	space := peerSpace{isReported: true, freeBytes: freeBytes, reserveBytes: (usedBytes + freeBytes) / RepairReserveDivisor}
+	totalBytes := min(min(max(usedBytes, 0), unlimitedSpace)+min(max(freeBytes, 0), unlimitedSpace), unlimitedSpace)
+	space := peerSpace{isReported: true, totalBytes: totalBytes, freeBytes: freeBytes, reserveBytes: totalBytes / RepairReserveDivisor}
 	if space.hasRoom(1, uploadReserveShare) != p.HasUploadRoom(index, 1) {
 		p.removeFromTotals(index)
 		defer p.addToTotals(index)

@@ -145,7 +145,7 @@ func (c *Cluster) startPeers(ctx context.Context) error {
 		if status.PeersOnline < int64(startedCount) {
 			return fmt.Errorf("%d of %d peers are online", status.PeersOnline, startedCount)
 		}
-		if canAcceptUploads && !status.AcceptingUploads {
+		if isFull := status.Capacity != nil && status.Capacity.IsFull; canAcceptUploads && !status.AcceptingUploads && !isFull {
 			return fmt.Errorf("%d churn groups accept copies; uploads need %d", status.ChurnGroupsAccepting, wire.AcknowledgementGroups)
 		}
 		return nil

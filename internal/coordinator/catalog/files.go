@@ -139,6 +139,7 @@ func (t *shardTransaction) issueGeneration(command *catalogpb.BeginUpload, file 
 	t.skipEarlierGenerations(volume)
 	volume.LastGeneration++
 	volume.Pending = volume.Pending.Union(seqset.Of(volume.LastGeneration))
+	t.shard.storedBytes.addUpload(volumeID, volume.LastGeneration, command.SealedSize)
 	t.assignSlots(volume, previousPeerIDs, keepsOfflineSlots, command)
 	file = &catalogpb.FileRecord{
 		State: catalogpb.FileRecord_STATE_PENDING, VolumeId: volumeID,

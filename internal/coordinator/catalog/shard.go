@@ -26,6 +26,7 @@ type Shard struct {
 	nextVolumes       map[uint64]*Volume
 	nextPurgedVolumes seqset.Set
 	hasBucketChange   bool
+	storedBytes       storedBytes
 
 	mutex         sync.RWMutex
 	meta          *catalogpb.ShardMeta
@@ -106,6 +107,7 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.meta, s.volumes, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
+	s.storedBytes.reset(volumes)
 	s.volumeLog, s.deadCopies = newVolumeLog(), newDeadCopyIndex(volumes)
 	s.renewBucketTableVersion()
 	return nil
@@ -192,6 +194,7 @@ func (s *Shard) Publish() {
 	defer s.mutex.Unlock()
 	s.meta, s.nextMeta, s.batch, s.purgedVolumes = s.nextMeta, nil, nil, s.nextPurgedVolumes
 	for id, volume := range s.nextVolumes {
+		s.storedBytes.putVolume(id, s.volumes[id], volume)
 		if s.volumes[id] = volume; volume == nil {
 			delete(s.volumes, id)
 		}

@@ -24,6 +24,8 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// scanInterval is the real time between scans for peers that expired, which no presence event reports.
 	scanInterval = 250 * time.Millisecond
+	// The capacity is updated after scanInterval, plus capacityIntervalPerPeer for each peer, because that sorts all of them.
+	capacityIntervalPerPeer = 200 * time.Microsecond
 )
 
 // Peer is one row of the table.
@@ -145,6 +147,7 @@ func Load(history History, getClock func() *wire.Clock, source Source) (*PeerTab
 	r.delayExpiry()
 	r.refreshAll()
 	r.rankStablePeers()
+	r.table.Population.UpdateCapacity()
 	return r, nil
 }
 
@@ -161,7 +164,7 @@ func (r *PeerTable) Run(ctx context.Context, changedPeers *changeset.Set[uint64,
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
 	var observationVersion uint64
-	var lastScan time.Time
+	var lastScan, lastCapacityUpdate time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -193,6 +196,10 @@ func (r *PeerTable) Run(ctx context.Context, changedPeers *changeset.Set[uint64,
 					r.publish(*peer)
 				}
 			}
+		}
+		if time.Since(lastCapacityUpdate) >= scanInterval+time.Duration(len(r.table.Peers))*capacityIntervalPerPeer {
+			lastCapacityUpdate = time.Now()
+			r.table.Population.UpdateCapacity()
 		}
 		if r.table.Now-r.rankedAt >= stableRankingInterval {
 			r.rankStablePeers()

@@ -58,6 +58,8 @@ type Config struct {
 	ReleaseReferences func(ctx context.Context)
 	// AdvanceTakedown, if not nil, has a gateway take the next steps of a file's takedown. It may fail silently.
 	AdvanceTakedown func(ctx context.Context, fileID []byte)
+	// GetStoredBytes returns the sum of every shard's catalog.Shard.GetStoredBytes. If it is nil, Shard stands for all.
+	GetStoredBytes func() int64
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.

@@ -49,14 +49,16 @@ func (v *openVolume) isBusy() bool {
 // isUsable reports whether a new volume would be no better than this one for a file.
 func (p *placer) isUsable(table *peertable.Table, volume *openVolume, sealedSize int64) bool {
 	factors := make([]policy.Factors, 0, len(volume.peerIDs))
+	indexes := make([]policy.PeerIndex, 0, len(volume.peerIDs))
 	for _, peerID := range volume.peerIDs {
 		peer := table.Find(peerID)
 		if !peer.IsOnline() || !peer.Accepting || !table.Population.HasUploadRoom(peer.Index, sealedSize) {
 			return false
 		}
-		factors = append(factors, table.Population.GetFactors(peer.Index))
+		indexes, factors = append(indexes, peer.Index), append(factors, table.Population.GetFactors(peer.Index))
 	}
-	if len(volume.peerIDs) < int(p.Settings.Target) && table.Population.CountOnline() > volume.onlineCount {
+	if len(volume.peerIDs) < int(p.Settings.Target) &&
+		(table.Population.CountOnline() > volume.onlineCount || p.planner.HasFurtherUploadHolder(indexes, sealedSize)) {
 		return false
 	}
 	actual, required := countSpread(factors), getRequiredSpread(table)
@@ -80,12 +82,7 @@ func (p *placer) reserveVolume(table *peertable.Table, request *wire.BeginUpload
 	}
 	if volume == nil || volume.isBusy() && len(p.openVolumes) < maxOpenVolumes {
 		var err error
-		volume, err = p.createVolume(table, max(limit, sealedSize), request.LatePeerIds)
-		if err != nil && sealedSize < limit {
-			// Peers without capacity for a whole volume may have capacity for this file.
-			volume, err = p.createVolume(table, sealedSize, request.LatePeerIds)
-		}
-		if err != nil {
+		if volume, err = p.createVolume(table, max(limit, sealedSize), sealedSize, request.LatePeerIds); err != nil {
 			return nil, err
 		}
 		p.beginProvisionalLoad(table, volume, sealedSize)
@@ -100,7 +97,7 @@ func (p *placer) reserveVolume(table *peertable.Table, request *wire.BeginUpload
 	return volume, nil
 }
 
-func (p *placer) createVolume(table *peertable.Table, expectedBytes int64, latePeerIDs []uint64) (*openVolume, error) {
+func (p *placer) createVolume(table *peertable.Table, expectedBytes, fileBytes int64, latePeerIDs []uint64) (*openVolume, error) {
 	meta := p.Shard.GetMeta()
 	p.nextVolumeCounter = max(p.nextVolumeCounter, meta.NextVolumeCounter)
 	if p.nextVolumeCounter > wire.MaxVolumeCounter {
@@ -110,7 +107,7 @@ func (p *placer) createVolume(table *peertable.Table, expectedBytes int64, lateP
 		id:          wire.MakeVolumeID(meta.Shard, wire.GetTermTag(p.term.termID), p.nextVolumeCounter),
 		onlineCount: table.Population.CountOnline(), requiredSpread: getRequiredSpread(table), pendingBytes: map[string]int64{},
 	}
-	indexes, err := p.planner.SelectHolders(expectedBytes)
+	indexes, err := p.selectHolders(expectedBytes, fileBytes)
 	if err != nil {
 		return nil, link.Errorf(link.CodeUnavailable, "%v", err)
 	}
@@ -119,7 +116,7 @@ func (p *placer) createVolume(table *peertable.Table, expectedBytes int64, lateP
 		for _, peerID := range latePeerIDs {
 			lateIndexes = append(lateIndexes, table.Find(peerID).Index)
 		}
-		if timely, err := p.planner.SelectHolders(expectedBytes, lateIndexes...); err == nil && len(timely) >= len(indexes) {
+		if timely, err := p.selectHolders(expectedBytes, fileBytes, lateIndexes...); err == nil && len(timely) >= len(indexes) {
 			indexes = timely
 		}
 	}

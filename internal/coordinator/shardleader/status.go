@@ -29,7 +29,9 @@ func (l *Leader) GetStatus(ctx context.Context, _ *wire.ShardRequest) (*wire.Sha
 	status.RepairBytesTotal, status.CompletionBytesTotal = meta.RepairBytes, meta.CompletionBytes
 	status.WrittenBytesTotal = meta.WrittenBytes
 	status.VersionCount, status.VersionBytes = meta.Versions.GetCount(), meta.Versions.GetBytes()
+	storedBytes := l.getStoredBytes()
 	l.PeerTable.Read(func(table *peertable.Table) {
+		status.Capacity = describeCapacity(table, storedBytes)
 		status.PeersOnline, status.PeersKnown = int64(table.Population.CountOnline()), int64(len(table.Peers))
 		outdated := slices.Sorted(maps.Keys(table.Summary.OutdatedPeers))
 		status.OutdatedPeerCount = int64(len(outdated))

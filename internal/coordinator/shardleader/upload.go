@@ -69,9 +69,13 @@ func (u *uploadService) planIntent(file *catalogpb.FileRecord, failedPeerIDs []u
 
 // checkCapacity implements wire.BeginUploadRequest.RequiresCapacity. Its result does not depend on the file's ID.
 func (u *uploadService) checkCapacity(request *wire.BeginUploadRequest) (err error) {
-	if request.RequiresCapacity {
-		u.placer.plan(func(*peertable.Table) { _, err = u.placer.planner.SelectHolders(request.SealedSize) })
+	if !request.RequiresCapacity {
+		return nil
 	}
+	if err := u.checkStoredBytes(request.SealedSize); err != nil {
+		return err
+	}
+	u.placer.plan(func(*peertable.Table) { _, err = u.placer.planner.SelectHolders(request.SealedSize) })
 	if err != nil {
 		return link.Errorf(link.CodeUnavailable, "%v", err)
 	}
@@ -104,6 +108,10 @@ func (u *uploadService) prepareIntent(request *wire.BeginUploadRequest, respond 
 func (u *uploadService) prepareGeneration(
 	request *wire.BeginUploadRequest, file *catalogpb.FileRecord, refused *wire.FileVersion, respond func(*catalogpb.FileRecord) (*wire.ShardWriteResult, error),
 ) (_ preparedWrite, err error) {
+	// The replacement of a generation adds no content.
+	if err := u.checkStoredBytes(request.SealedSize); err != nil && refused == nil {
+		return preparedWrite{}, err
+	}
 	var volume *openVolume
 	u.placer.plan(func(table *peertable.Table) { volume, err = u.placer.reserveVolume(table, request) })
 	if err != nil {

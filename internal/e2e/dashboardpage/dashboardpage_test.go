@@ -102,7 +102,7 @@ func TestPageShowsFaultsAndNoPartialSum(t *testing.T) {
 	p.RequireCommand(cliutil.ExitSuccess, "peer", "set", "--data-directory", p.GetNode(peers[0]).DataDirectory, "--quota", "0")
 	p.signIn("", p.Manifest().Token)
 	p.waitForPanel("peers", "unlimited")
-	p.waitForPanel("tiles", "besides 1 peer without a quota")
+	p.waitForPanel("tiles", "more of files fit")
 
 	p.ApplyToNodes(p.KillNode, peers...)
 	for _, name := range peers {

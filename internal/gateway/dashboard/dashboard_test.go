@@ -147,7 +147,7 @@ func TestOverviewCapacityAndFailures(t *testing.T) {
 	overview := fetchJSON[Overview](t, c, "overview")
 	expectEqual(t, "files at risk", overview.FilesAtRisk, int64(11))
 	expectEqual(t, "files with few copies", overview.LowCopyFiles, int64(3))
-	expectEqual(t, "capacity", overview.Capacity, Capacity{3000, 1600, 1400, 0, new(40.0), new(35.0)})
+	expectEqual(t, "capacity", overview.Capacity, Capacity{3000, 1600, 1400, 0, new(40.0), new(35.0), nil})
 	expectEqual(t, "least available peers", overview.Stability[0], StabilityClass{PeerCount: 2, StoredBytes: 1600})
 
 	c.shards[1] = nil

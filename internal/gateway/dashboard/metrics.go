@@ -52,8 +52,13 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 	addGauge("files_at_risk", "Files with fewer than three reachable copies, or than floor if that is lower.", float64(overview.FilesAtRisk), nil)
 	addGauge("low_copy_files", "Files with at most half of the target's copies on online and recently departed peers.", float64(overview.LowCopyFiles), nil)
 	addGauge("free_bytes", "Unused quota of the peers that are neither expired nor revoked, less the reserve for repair.", float64(overview.Capacity.FreeBytes), nil)
+	if files := overview.Capacity.Files; files != nil {
+		addGauge("capacity_limit_bytes", "Size of the files, without their copies, beyond which uploads are refused.", float64(files.LimitBytes), nil)
+		addGauge("capacity_room_bytes", "What is left of that limit.", float64(files.RoomBytes), nil)
+		addGauge("repairable_loss_ratio", "Largest share of the peers whose loss the others have space to repair.", files.RepairableLoss, nil)
+	}
 	if days := overview.Capacity.DaysLeft; days != nil {
-		addGauge("capacity_left_seconds", "Time until the free quota is used at the last week's growth.", *days*daySeconds, nil)
+		addGauge("capacity_left_seconds", "Time until uploads are refused, at the last week's growth.", *days*daySeconds, nil)
 	}
 }
 

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 
+	"github.com/selwyn-commons/holdfast/client"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -74,8 +75,10 @@ type Capacity struct {
 	UnlimitedPeerCount int `json:"unlimited_peer_count"`
 	// GrowthBytesPerDay counts every copy. It is nil until the samples span minGrowthSpan, or while a shard is missing.
 	GrowthBytesPerDay *float64 `json:"growth_bytes_per_day"`
-	// DaysLeft is nil unless the growth is positive.
+	// DaysLeft is that of Files. Without Files, it is the time in which the growth uses FreeBytes.
 	DaysLeft *float64 `json:"days_left"`
+	// Files is nil while a shard is missing, or nothing limits the uploads.
+	Files *client.Capacity `json:"files"`
 }
 
 func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsage, samples []sample) {
@@ -105,6 +108,9 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 		if growth > 0 {
 			o.Capacity.DaysLeft = new(float64(o.Capacity.FreeBytes) / growth)
 		}
+	}
+	if files := describeCapacity(total, samples); files != nil && len(o.MissingShards) == 0 {
+		o.Capacity.Files, o.Capacity.DaysLeft = files, files.DaysLeft
 	}
 }
 

@@ -58,6 +58,7 @@ func (d *daemon) newHTTPHandler(files *gateway.Gateway, metrics *prometheus.Regi
 		},
 		MaxFileBytes: d.config.MaxFileBytes, PublicRead: d.config.PublicRead, Logger: d.config.Logger,
 		IsSlow: d.peers.IsSlow, GatewayID: owner.ComputeGatewayID(d.config.AdvertiseAddress), OpenSession: d.getSessionOpener(),
+		DescribeCapacity: d.dashboard.DescribeCapacity,
 	})
 }
 

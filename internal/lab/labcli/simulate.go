@@ -101,6 +101,8 @@ func addModelFlags(flags *pflag.FlagSet, options *simulate.Options) {
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of every random choice")
 	flags.IntVar(&options.ShardCount, "shards", options.ShardCount, "number of catalog shards (default: one per 1,000 members, from 4 to 32)")
 	flags.Var((*cliutil.ByteSize)(&options.BytesPerPeer), "bytes-per-peer", "final size of the archive per member, before copying")
+	flags.Var((*cliutil.ByteSize)(&options.GrowthBytesPerPeerDay), "growth-per-peer-day", "further uploads per member and day, after the first week")
+	flags.IntVar(&options.MaxExtraDestinations, "extra-destinations", options.MaxExtraDestinations, "further peers to which a repair may write one read")
 	flags.Var((*cliutil.ByteSize)(&options.VolumeBytes), "volume-bytes", "size of a volume")
 	flags.Var((*cliutil.ByteRate)(&options.ReadBytesPerSecond), "read-rate-per-peer", "read load that passes the caches, per member")
 	flags.DurationVar(&options.DetectionDelay, "detection-delay", options.DetectionDelay, "time until the policy observes a departure")
@@ -110,6 +112,7 @@ func addModelFlags(flags *pflag.FlagSet, options *simulate.Options) {
 func addScenarioFlags(flags *pflag.FlagSet, scenario *simulate.Scenario) {
 	flags.StringVar(&scenario.OutageISP, "outage-isp", "", `ISP whose peers lose their connections, or "largest"`)
 	flags.StringVar(&scenario.OutageTimeZone, "outage-time-zone", "", `UTC offset in hours whose peers lose their connections, or "largest"`)
+	flags.Float64Var(&scenario.OutageShare, "outage-share", 0, "fraction of random peers that lose their connections")
 	flags.Float64SliceVar(&scenario.OutageDays, "outage-days", nil, "days since the trace's start at which an outage begins, such as 20.5,30")
 	flags.Float64Var(&scenario.DepartureShare, "departure-share", 0, "fraction of peers that leave permanently within one hour")
 	flags.Float64Var(&scenario.DepartureDay, "departure-day", 0, "days since the trace's start at which that hour begins")

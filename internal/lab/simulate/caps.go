@@ -50,7 +50,7 @@ func (s *simulation) updateBudgets() {
 			readRate = min(p.readRate, p.uplink)
 		}
 		p.budget.chargeReads(readRate, elapsed)
-		s.updateAccepting(index)
+		s.reportSpace(index)
 		uplink := float64(max(s.trace.Peers[index].UplinkBytesPerSecond, 1))
 		if p.budget.isPaced {
 			uplink = min(uplink, pacedRateShare*p.budget.sustainedRate)

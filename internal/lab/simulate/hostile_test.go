@@ -53,8 +53,18 @@ type lastCopyOracle struct {
 	waitCount int
 }
 
-// countPossibleCopies returns the volume's free slots, or 0 without a destination. No disk fills up in these traces.
-func countPossibleCopies(s *simulation, holders []policy.PeerIndex) int {
+func (s *simulation) isOnline(index policy.PeerIndex) bool { return s.peers[index].isOnline }
+
+// countOnlineComputers returns the true number for a volume.
+func (h *shard) countOnlineComputers(id int32) int {
+	if len(h.simulation.options.ComputerIDs) == 0 {
+		return int(h.counters[id].onlineCount)
+	}
+	return h.simulation.countComputers(h.volumes[id].holders, h.simulation.isOnline)
+}
+
+// countPossibleCopies returns the volume's free slots, or 0 without a destination on a further computer that keeps keptFreeShare.
+func countPossibleCopies(s *simulation, holders []policy.PeerIndex, keptFreeShare float64) int {
 	settings := s.options.Settings
 	freeCount := settings.Target + settings.Spare
 	for _, holder := range holders {
@@ -63,7 +73,8 @@ func countPossibleCopies(s *simulation, holders []policy.PeerIndex) int {
 		}
 	}
 	for index := range policy.PeerIndex(len(s.peers)) {
-		if s.peers[index].isOnline && !slices.Contains(holders, index) {
+		isSibling := func(holder policy.PeerIndex) bool { return s.isOnline(holder) && s.isSameComputer(holder, index) }
+		if s.isOnline(index) && hasRoom(s, index, keptFreeShare) && !slices.ContainsFunc(holders, isSibling) {
 			return freeCount
 		}
 	}
@@ -75,11 +86,11 @@ func (o *lastCopyOracle) checkWaits() error {
 	waits, bySource := map[volumeKey]*lastCopyWait{}, map[policy.PeerIndex][]lastCopy{}
 	for _, h := range o.shards {
 		for id := range int32(len(h.counters)) {
-			if h.counters[id].onlineCount != 1 {
+			if h.countOnlineComputers(id) != 1 {
 				continue
 			}
-			if holders := h.volumes[id].holders; countPossibleCopies(o.simulation, holders) > 0 {
-				source := holders[slices.IndexFunc(holders, func(holder policy.PeerIndex) bool { return o.peers[holder].isOnline })]
+			if holders := h.volumes[id].holders; countPossibleCopies(o.simulation, holders, 0) > 0 {
+				source := o.findSlowestDrive(holders[slices.IndexFunc(holders, o.isOnline)])
 				bySource[source] = append(bySource[source], lastCopy{volumeKey{h.index, id}, holders[len(holders)-1]})
 			}
 		}
@@ -106,7 +117,21 @@ func (o *lastCopyOracle) checkWaits() error {
 	return nil
 }
 
+// findSlowestDrive returns the online peer that stands for a peer's computer.
+func (o *lastCopyOracle) findSlowestDrive(index policy.PeerIndex) policy.PeerIndex {
+	for other := policy.PeerIndex(0); o.peers[index].computerID != 0 && int(other) < len(o.peers); other++ {
+		if o.isOnline(other) && o.isSameComputer(index, other) && o.peers[other].uplink < o.peers[index].uplink {
+			index = other
+		}
+	}
+	return index
+}
+
+// computeSendTime allows for the half of the uplink that readers may take.
 func (o *lastCopyOracle) computeSendTime(source policy.PeerIndex, bytes float64) time.Duration {
+	if o.options.ReadBytesPerSecond > 0 {
+		bytes *= 2
+	}
 	return time.Duration(bytes / o.peers[source].uplink * float64(time.Second))
 }
 
@@ -126,7 +151,7 @@ func (o *lastCopyOracle) runTransfers() (length time.Duration) {
 	for _, t := range lastCopyTransfers {
 		if destination := &o.peers[t.plan.Destination]; t.remainingBytes > 0 && destination.isOnline && destination.onlineUntil <= o.now+length {
 			for _, wait := range o.waits {
-				if wait.source == t.source {
+				if o.isSameComputer(wait.source, t.source) {
 					wait.wastedBytes += float64(t.plan.Bytes) - t.remainingBytes
 				}
 			}
@@ -155,14 +180,12 @@ func (o *twoCopyOracle) recordAbsences() {
 }
 
 func (o *twoCopyOracle) mayWait(holders []policy.PeerIndex) bool {
-	ordinaryCount, hasRecentDeparture := 0, false
-	for _, holder := range holders {
-		p := &o.peers[holder]
-		if p.isOnline || o.now-p.onlineUntil < o.longestAbsences[holder][1]*3/2 {
-			ordinaryCount++
-		}
-		hasRecentDeparture = hasRecentDeparture || !p.isOnline && o.now-p.onlineUntil < 12*time.Hour
-	}
+	ordinaryCount := o.countComputers(holders, func(holder policy.PeerIndex) bool {
+		return o.isOnline(holder) || o.now-o.peers[holder].onlineUntil < o.longestAbsences[holder][1]*3/2
+	})
+	hasRecentDeparture := slices.ContainsFunc(holders, func(holder policy.PeerIndex) bool {
+		return !o.isOnline(holder) && o.now-o.peers[holder].onlineUntil < 12*time.Hour
+	})
 	return hasRecentDeparture && ordinaryCount >= o.options.Settings.Floor
 }
 
@@ -172,7 +195,8 @@ func (o *twoCopyOracle) checkWaits() error {
 	for _, h := range o.shards {
 		for id := 0; id < len(h.counters) && len(h.transfers) == 0; id++ {
 			// The last slot is reserved for a last copy.
-			if holders := h.volumes[id].holders; h.counters[id].onlineCount != 2 || o.mayWait(holders) || countPossibleCopies(o.simulation, holders) < 2 {
+			if holders := h.volumes[id].holders; h.countOnlineComputers(int32(id)) != 2 || o.mayWait(holders) ||
+				countPossibleCopies(o.simulation, holders, 0.05) < 2 {
 				continue
 			}
 			key := volumeKey{h.index, int32(id)}
@@ -185,15 +209,19 @@ func (o *twoCopyOracle) checkWaits() error {
 	return nil
 }
 
-func runHostileSeed(t *testing.T, seed uint64) {
+func runHostileSeed(t *testing.T, seed uint64, drawsResources bool) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	source, uploadTime := generateHostileTrace(random)
 	options := NewDefaultOptions()
 	options.Seed, options.WarmupDays, options.IsSerial, options.ReadBytesPerSecond = seed, uploadTime.Hours()/24, true, 0
 	options.ShardCount, options.PreloadedVolumeCount = []int{1, 4, 84, 84}[random.IntN(4)], 84+random.IntN(400)
 	options.VolumeBytes = 1 << (20 + 2*random.IntN(5))
+	if drawsResources {
+		drawHostileResources(random, source, &options)
+	}
 	s, err := newSimulation(source, options)
 	testutil.RequireNoError(t, err)
+	uploads := uploadOracle{simulation: s}
 	oracle, twoCopies := lastCopyOracle{simulation: s}, twoCopyOracle{simulation: s, longestAbsences: map[policy.PeerIndex][2]time.Duration{}}
 	for s.now < s.start {
 		s.advanceTo(s.now + time.Hour)
@@ -201,16 +229,18 @@ func runHostileSeed(t *testing.T, seed uint64) {
 	}
 	for s.now < s.end {
 		s.advanceTo(s.now + oracle.runTransfers())
+		testutil.RequireNoError(t, uploads.checkUploads())
 		testutil.RequireNoError(t, oracle.checkWaits())
 		testutil.RequireNoError(t, twoCopies.checkWaits())
 	}
-	t.Logf("%d peers, %d shards, volumes of %d bytes, %d waits with one copy", len(source.Peers), options.ShardCount, options.VolumeBytes, oracle.waitCount)
+	t.Logf("%d peers, %d shards, volumes of %d bytes, %d waits with one copy, %d refusals for space",
+		len(source.Peers), options.ShardCount, options.VolumeBytes, oracle.waitCount, uploads.fullCount)
 }
 
 // The source of a repair returns with an empty disk, and then has last copies while a slow peer continues that repair.
 func TestLastCopyDoesNotWaitForTransferOfAnotherSource(t *testing.T) {
 	t.Parallel()
-	runHostileSeed(t, 100196)
+	runHostileSeed(t, 100196, false)
 }
 
 func TestWaitsAreBoundedUnderHostileChurn(t *testing.T) {
@@ -218,7 +248,7 @@ func TestWaitsAreBoundedUnderHostileChurn(t *testing.T) {
 	for seed := *firstHostileSeed; seed < *firstHostileSeed+*hostileSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			runHostileSeed(t, seed)
+			runHostileSeed(t, seed, true)
 		})
 	}
 }

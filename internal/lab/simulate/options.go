@@ -40,6 +40,12 @@ type Options struct {
 	ShardCount int
 	// BytesPerPeer times the number of members is the archive's final size.
 	BytesPerPeer, VolumeBytes int64
+	// GrowthBytesPerPeerDay is what clients try to upload after the fill, beyond BytesPerPeer.
+	GrowthBytesPerPeerDay int64
+	// ComputerIDs has the policy.PeerSpec.ComputerID of the peers that share a computer, by their IDs in the trace.
+	ComputerIDs map[string]uint64
+	// MaxExtraDestinations is as in policy.Volume.
+	MaxExtraDestinations int
 	// PreloadedVolumeCount, unless 0, replaces BytesPerPeer: that many volumes are uploaded at once, and none later.
 	PreloadedVolumeCount int
 	// ReadBytesPerSecond is the read load that passes the gateways' caches, per member, at the archive's final size.
@@ -96,6 +102,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("shards is %d; expected 0 to %d", o.ShardCount, wire.MaxShardCount)
 	case o.BytesPerPeer < 1 || o.VolumeBytes < 1:
 		return fmt.Errorf("bytes per peer is %d and volume bytes is %d; expected positive sizes", o.BytesPerPeer, o.VolumeBytes)
+	case o.GrowthBytesPerPeerDay < 0 || o.MaxExtraDestinations < 0:
+		return fmt.Errorf("growth is %d and extra destinations is %d; expected at least 0", o.GrowthBytesPerPeerDay, o.MaxExtraDestinations)
 	case o.ReadBytesPerSecond < 0:
 		return fmt.Errorf("read rate is %d; expected at least 0", o.ReadBytesPerSecond)
 	case o.RooflineDay < 0:

@@ -19,10 +19,12 @@ type PeriodReport struct {
 	LateReadPPM                float64 `json:"late_read_ppm,omitempty"`
 	WorstHourLateReadPPM       float64 `json:"worst_hour_late_read_ppm,omitempty"`
 
-	UploadPercentPerDay      float64         `json:"upload_percent_per_day"`
-	RepairPercentPerDay      float64         `json:"repair_percent_per_day"`
-	PeakRepairPercentPerHour float64         `json:"peak_repair_percent_per_hour"`
-	RepairBreakdown          RepairBreakdown `json:"repair_breakdown_percent_per_day"`
+	UploadPercentPerDay float64 `json:"upload_percent_per_day"`
+	RepairPercentPerDay float64 `json:"repair_percent_per_day"`
+	// WrittenRepairPercentPerDay adds what gateways wrote to extra destinations.
+	WrittenRepairPercentPerDay float64         `json:"written_repair_percent_per_day"`
+	PeakRepairPercentPerHour   float64         `json:"peak_repair_percent_per_hour"`
+	RepairBreakdown            RepairBreakdown `json:"repair_breakdown_percent_per_day"`
 	// RepairLowerBound is the rate at which Floor copies of each file are destroyed, in percent of stored bytes per day.
 	RepairLowerBound float64 `json:"repair_lower_bound_percent_per_day"`
 
@@ -86,6 +88,7 @@ func (s *simulation) summarizePeriod(hours []HourReport) (r PeriodReport) {
 	percentPerByte := stats.DivideOrZero(100*day.Seconds(), sum.storedSeconds*float64(s.options.VolumeBytes))
 	r.UploadPercentPerDay = percentPerByte * float64(sum.uploadedVolumes) * float64(s.options.VolumeBytes)
 	r.RepairPercentPerDay = percentPerByte * sum.repairBytes
+	r.WrittenRepairPercentPerDay = percentPerByte * (sum.repairBytes + sum.extraBytes)
 	r.RepairBreakdown.addScaled(&sum.breakdown, percentPerByte)
 	r.MeanCountedCopies, r.StablePeerReadShare = stats.DivideOrZero(countedCopies, volumeCount), stats.DivideOrZero(stableReadRate, readRate)
 	r.RepairLowerBound = stats.DivideOrZero(r.RepairBreakdown.Destroyed*float64(s.options.Settings.Floor), r.MeanCountedCopies)

@@ -15,7 +15,7 @@ const (
 
 // getReadRate returns the bytes per second that pass the caches, which grow with the archive.
 func (s *simulation) getReadRate() float64 {
-	return float64(s.options.ReadBytesPerSecond) * float64(s.memberCount) * float64(s.countDueVolumes()) / float64(s.finalVolumeCount)
+	return float64(s.options.ReadBytesPerSecond) * float64(s.memberCount) * float64(s.countArchiveVolumes()) / float64(s.finalVolumeCount)
 }
 
 // readRouter divides each volume's reads among its online holders in proportion to their idle uplinks, as a gateway does.

@@ -128,6 +128,7 @@ func (s *simulation) recordHour() {
 		}
 	}
 	r.readRate += hour.readRate
+	hour.StoredBytes, hour.CapacityBytes = s.storedBytes, s.population.GetCapacity().LimitBytes
 	hour.StableStorageShare, hour.ReportedStableStorageShare = stats.DivideOrZero(stableBytes, countedBytes), stats.DivideOrZero(reportedStableBytes, countedBytes)
 	hour.countedCopies, hour.volumeCount = countedBytes/float64(s.options.VolumeBytes), float64(volumeCount)
 	for _, current := range s.shards {
@@ -173,7 +174,7 @@ func (s *simulation) buildReport() *Report {
 		PeriodReport:     s.summarizePeriod(r.hours),
 		LastQuarter:      s.summarizePeriod(r.hours[len(r.hours)*3/4:]),
 		RepairBytes:      int64(sum.repairBytes),
-		WrittenBytes:     int64(sum.repairBytes) + int64(sum.initialCopies)*s.options.VolumeBytes,
+		WrittenBytes:     int64(sum.repairBytes+sum.extraBytes) + int64(sum.initialCopies)*s.options.VolumeBytes,
 		StartedRepairs:   sum.startedRepairs,
 		CompletedRepairs: sum.completedRepairs,
 		ExcessReadShare:  stats.DivideOrZero(r.excessReadRate, r.readRate),
@@ -196,6 +197,7 @@ func (s *simulation) buildReport() *Report {
 			report.PeersOverQuota++
 		}
 	}
+	report.MeanInitialCopies = stats.DivideOrZero(sum.initialCopies, sum.uploadedVolumes)
 	report.UploadsRefusedPercent = 100 * stats.DivideOrZero(refusedCount, refusedCount+volumeCount)
 	return report
 }

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,15 +11,17 @@ import (
 type transfer struct {
 	plan policy.Transfer
 	// source starts as plan.Source, and is replaced if that departs.
-	source         policy.PeerIndex
+	source policy.PeerIndex
+	// extras are those of plan.ExtraDestinations that have accepted the transfer, and have been online since.
+	extras         []policy.PeerIndex
 	remainingBytes float64
 	startTime      time.Duration
 	// cause is the total that receives the bytes if the transfer completes.
 	cause *float64
 }
 
-// startRepairs presents the queued volumes to the policy, and starts the transfers that it returns.
-func (h *shard) startRepairs() {
+// planRepairs presents the queued volumes to the policy, and sets plans.
+func (h *shard) planRepairs() {
 	s := h.simulation
 	step := int32(s.now / s.options.Step)
 	for _, id := range h.waitingByStep[step] {
@@ -36,25 +39,17 @@ func (h *shard) startRepairs() {
 			continue
 		}
 		if v := &h.volumes[id]; !v.isTransferring && counters.reachableCount > 0 && s.now-v.belowFloorSince >= s.options.RepairDelay && !h.isInBackoff(id) {
-			h.candidates = append(h.candidates, policy.Volume{ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders})
+			h.candidates = append(h.candidates, policy.Volume{
+				ID: uint64(id), Bytes: s.options.VolumeBytes, Holders: v.holders,
+				MaxExtraDestinations: s.options.MaxExtraDestinations,
+			})
 		}
 	}
 	planRepairs := h.planner.PlanRepairs
 	if h.settings.Name == NameOracle {
 		planRepairs = h.planOracleRepairs
 	}
-	for _, plan := range planRepairs(h.candidates) {
-		id := int32(plan.VolumeID)
-		h.volumes[id].isTransferring = true
-		h.transfers = append(h.transfers, transfer{
-			plan: plan, source: plan.Source, remainingBytes: float64(plan.Bytes), startTime: s.now, cause: h.findCause(id),
-		})
-		h.addLoad(plan.Destination, 1)
-		h.totals.startedRepairs++
-		if h.settings.Name == policy.NameTotalRecall {
-			h.forgetOfflineHolders(id)
-		}
-	}
+	h.plans = planRepairs(h.candidates)
 	for _, candidate := range h.candidates {
 		if counters := &h.counters[candidate.ID]; candidate.WaitUntil > s.now {
 			counters.isQueued, counters.dueStep = false, int32((candidate.WaitUntil-1)/s.options.Step)+1
@@ -62,6 +57,31 @@ func (h *shard) startRepairs() {
 		}
 	}
 	h.repairQueue = slices.DeleteFunc(h.repairQueue, func(id int32) bool { return !h.counters[id].isQueued })
+}
+
+// startRepairs starts the planned transfers that their destinations accept.
+func (h *shard) startRepairs() {
+	s := h.simulation
+	for _, plan := range h.plans {
+		id := int32(plan.VolumeID)
+		if !h.stageCopy(plan.Destination, plan.Urgency.GetKeptFreeShare(plan.IsReserveExpired)) {
+			h.finishTransfer(transfer{plan: plan})
+			continue
+		}
+		extras := slices.DeleteFunc(slices.Clone(plan.ExtraDestinations), func(index policy.PeerIndex) bool {
+			return !h.stageCopy(index, plan.Urgency.GetKeptFreeShare(plan.IsReserveExpired))
+		})
+		h.volumes[id].isTransferring = true
+		h.transfers = append(h.transfers, transfer{
+			plan: plan, source: plan.Source, extras: extras, remainingBytes: float64(plan.Bytes), startTime: s.now, cause: h.findCause(id),
+		})
+		h.dropExtras(&h.transfers[len(h.transfers)-1], false)
+		h.totals.startedRepairs++
+		if h.settings.Name == policy.NameTotalRecall {
+			h.forgetOfflineHolders(id)
+		}
+	}
+	h.mergeLoads()
 }
 
 // updateUrgencies moves each running transfer to the budgets of its volume's present urgency.
@@ -80,7 +100,7 @@ func (h *shard) updateUrgencies() {
 // isInBackoff reports whether a cancelled repair delays the volume's next one.
 func (h *shard) isInBackoff(id int32) bool {
 	return h.simulation.now < h.volumes[id].backoff.Until && int(h.counters[id].reachableCount) >= h.settings.GetUrgentFloor() &&
-		h.countCopies(id) >= h.settings.Floor
+		h.simulation.countComputers(h.volumes[id].holders, h.simulation.isCounted) >= h.settings.Floor
 }
 
 func (h *shard) forgetOfflineHolders(id int32) {
@@ -103,16 +123,47 @@ func (h *shard) completeTransfers() {
 	})
 }
 
-// activateCopy ends a transfer, and makes its online destination a holder.
+// activateCopy ends a transfer, and makes its online destination a holder. Its extra destinations follow while the volume is below floor.
 func (h *shard) activateCopy(t transfer) {
 	id := int32(t.plan.VolumeID)
 	h.finishTransfer(t)
-	h.linkHolder(id, t.plan.Destination)
-	h.recordCopyCount(id)
-	h.adjustOnlineCounts(t.plan.Destination, 1, id)
-	h.adjustReachableCount(id, 1)
+	h.addCopy(id, t.plan.Destination)
+	for _, index := range t.extras {
+		if int(h.counters[id].reachableCount) < h.getExtraLimit() {
+			h.addCopy(id, index)
+		} else {
+			h.addLoad(index, -1)
+		}
+	}
 	*t.cause += float64(t.plan.Bytes) - t.remainingBytes
 	h.totals.completedRepairs++
+}
+
+// getExtraLimit returns the number of reachable copies up to which extra destinations are activated. A baseline has no limit.
+func (h *shard) getExtraLimit() int {
+	if h.settings.Name == policy.NameHoldfast {
+		return h.settings.Floor
+	}
+	return math.MaxInt
+}
+
+func (h *shard) addCopy(id int32, index policy.PeerIndex) {
+	h.linkHolder(id, index)
+	h.recordCopyCount(id)
+	h.adjustOnlineCounts(index, 1, id)
+	h.adjustReachableCount(id, 1)
+}
+
+// dropExtras removes the extra destinations that do not stay online through the next step, or all of them.
+func (h *shard) dropExtras(t *transfer, dropsAll bool) {
+	s := h.simulation
+	t.extras = slices.DeleteFunc(t.extras, func(index policy.PeerIndex) bool {
+		if p := &s.peers[index]; !dropsAll && p.isOnline && p.isSeenOnline && p.onlineUntil > s.now+s.options.Step {
+			return false
+		}
+		h.addLoad(index, -1)
+		return true
+	})
 }
 
 func (h *shard) finishTransfer(t transfer) {
@@ -127,6 +178,7 @@ func (h *shard) finishTransfer(t transfer) {
 func (h *shard) cancelTransfers() {
 	peers := h.simulation.peers
 	for index := range h.transfers {
+		h.dropExtras(&h.transfers[index], false)
 		if t := &h.transfers[index]; !peers[t.source].isSeenOnline {
 			for _, holder := range h.volumes[t.plan.VolumeID].holders {
 				if peers[holder].isSeenOnline {
@@ -154,6 +206,7 @@ func (h *shard) cancelTransfers() {
 			h.simulation.population.ExtendBackoff(&h.volumes[t.plan.VolumeID].backoff)
 		}
 		h.finishTransfer(t)
+		h.dropExtras(&t, true)
 		h.addLoad(t.plan.Destination, -1)
 		h.totals.breakdown.Incomplete += float64(t.plan.Bytes) - t.remainingBytes
 		return true

@@ -28,6 +28,7 @@ type Report struct {
 	CompletedRepairs int   `json:"completed_repairs"`
 
 	CopiesWrittenPerFile float64 `json:"copies_written_per_file"`
+	MeanInitialCopies    float64 `json:"mean_initial_copies"`
 	MaxCountedCopies     int     `json:"max_counted_copies"`
 	OverLimitFiles       int64   `json:"over_limit_files"`
 
@@ -49,6 +50,9 @@ type HourReport struct {
 	// ReportedStableStorageShare is for the peers that a coordinator calls stable at that time.
 	ReportedStableStorageShare float64 `json:"reported_stable_storage_share"`
 	LowUplinkPPM               float64 `json:"low_uplink_ppm"`
+	// CapacityBytes is the StoredBytes at which uploads are refused.
+	StoredBytes   int64 `json:"stored_bytes"`
+	CapacityBytes int64 `json:"capacity_bytes"`
 	// The next three are set in the hours that Options.RooflineDay and Options.RooflineIntervalHours select.
 	OnlineUplinkBytesPerSecond float64 `json:"online_uplink_bytes_per_s,omitempty"`
 	RooflineBytesPerSecond     float64 `json:"roofline_bytes_per_s,omitempty"`

@@ -19,6 +19,8 @@ const LargestLabel = "largest"
 type Scenario struct {
 	// OutageISP or OutageTimeZone, a UTC offset in hours, selects the peers that lose their connections.
 	OutageISP, OutageTimeZone string
+	// OutageShare instead selects that fraction of the peers at random. They leave within an hour, and return within six.
+	OutageShare float64
 	// An outage of OutageHours starts at each of OutageDays, which are days since the trace's start.
 	OutageDays  []float64
 	OutageHours float64
@@ -32,10 +34,12 @@ type Scenario struct {
 func (s *Scenario) validate() error {
 	hasLabel := s.OutageISP != "" || s.OutageTimeZone != ""
 	switch {
+	case !(s.OutageShare >= 0 && s.OutageShare <= 1) || s.OutageShare > 0 && hasLabel:
+		return fmt.Errorf("outage share is %v; expected 0 to 1, and 0 with an outage ISP or time zone", s.OutageShare)
 	case s.OutageISP != "" && s.OutageTimeZone != "":
 		return fmt.Errorf("outage ISP is %q and outage time zone is %q; expected only one", s.OutageISP, s.OutageTimeZone)
-	case hasLabel != (len(s.OutageDays) > 0):
-		return fmt.Errorf("outage days are %v; an outage needs both its days and an ISP or time zone", s.OutageDays)
+	case (hasLabel || s.OutageShare > 0) != (len(s.OutageDays) > 0):
+		return fmt.Errorf("outage days are %v; an outage needs both its days and an ISP, time zone or share", s.OutageDays)
 	case !(s.OutageHours > 0 && s.OutageHours <= 10_000):
 		return fmt.Errorf("outage hours is %v; expected more than 0 and at most 10000", s.OutageHours)
 	case !(s.DepartureShare >= 0 && s.DepartureShare <= 1):
@@ -74,6 +78,13 @@ func (s *Scenario) apply(source *trace.Trace, seed uint64) (*trace.Trace, int, e
 				peer.RemoveInterval(convertDays(startDay), convertDays(startDay)+s.getOutageLength())
 			}
 		}
+		if s.OutageShare > 0 && random.Float64() < s.OutageShare {
+			selectedCount++
+			for _, startDay := range s.OutageDays {
+				start, end := convertDays(startDay), convertDays(startDay)+s.getOutageLength()
+				peer.RemoveInterval(start+time.Duration(random.Int64N(int64(min(time.Hour, end-start+1)))), end+time.Duration(random.Int64N(int64(6*time.Hour))))
+			}
+		}
 		// A peer that joins later is not a member yet.
 		if start := convertDays(s.DepartureDay); s.DepartureShare > 0 && random.Float64() < s.DepartureShare && len(peer.Sessions) > 0 && peer.Sessions[0].Start < start {
 			peer.RemoveInterval(start+time.Duration(random.Int64N(int64(time.Hour))), source.Duration)
@@ -90,7 +101,7 @@ func (s *Scenario) apply(source *trace.Trace, seed uint64) (*trace.Trace, int, e
 }
 
 func (s *Scenario) buildSelector(source *trace.Trace) (func(*trace.Peer) bool, error) {
-	if len(s.OutageDays) == 0 {
+	if s.OutageISP == "" && s.OutageTimeZone == "" {
 		return func(*trace.Peer) bool { return false }, nil
 	}
 	kind, label, formatLabel := "ISP", strings.ToLower(s.OutageISP), (*trace.Peer).FormatISP

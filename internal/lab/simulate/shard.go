@@ -20,7 +20,7 @@ type volume struct {
 }
 
 type volumeCounters struct {
-	// onlineCount is the true number of online holders, and reachableCount the number that the policy sees.
+	// onlineCount is the true number of online holders, and reachableCount the number of computers that the policy sees.
 	onlineCount, reachableCount int16
 	// onlineUplinkUnits is the sum of the online holders' uplinkUnits.
 	onlineUplinkUnits int32
@@ -39,7 +39,8 @@ type loadChange struct {
 type totals struct {
 	// These are integrals of numbers of volumes over seconds.
 	storedSeconds, unavailableSeconds, lowUplinkSeconds float64
-	repairBytes                                         float64
+	// repairBytes is what sources sent, and extraBytes what gateways wrote of that to extra destinations.
+	repairBytes, extraBytes float64
 	// breakdown is in bytes.
 	breakdown                        RepairBreakdown
 	uploadedVolumes, initialCopies   int
@@ -51,6 +52,7 @@ func (t *totals) add(other *totals) {
 	t.unavailableSeconds += other.unavailableSeconds
 	t.lowUplinkSeconds += other.lowUplinkSeconds
 	t.repairBytes += other.repairBytes
+	t.extraBytes += other.extraBytes
 	t.breakdown.addScaled(&other.breakdown, 1)
 	t.uploadedVolumes += other.uploadedVolumes
 	t.initialCopies += other.initialCopies
@@ -81,13 +83,16 @@ type shard struct {
 	unavailableCount, lowUplinkCount, refusedCount int
 	integratedUntil                                time.Duration
 	maxCountedCopies                               int
+	// fullCount is the part of refusedCount whose cause was the capacity.
+	fullCount int
 	// overLimitVolumes holds the volumes that were over the limit with one reachable copy.
 	overLimitVolumes map[int32]bool
 	// totals covers the time since the previous step was recorded.
 	totals totals
 
-	// candidates is reused between steps.
+	// candidates and plans are those of the current step.
 	candidates []policy.Volume
+	plans      []policy.Transfer
 }
 
 func newShard(s *simulation, index int) *shard {
@@ -104,7 +109,8 @@ func newShard(s *simulation, index int) *shard {
 	return h
 }
 
-func (h *shard) runStep() {
+// applyChanges ends the transfers of the last step, and applies the current one's arrivals and departures.
+func (h *shard) applyChanges() {
 	s := h.simulation
 	h.completeTransfers()
 	for _, current := range s.trueChanges {
@@ -126,8 +132,6 @@ func (h *shard) runStep() {
 	}
 	h.cancelTransfers()
 	h.rejoinHolders()
-	h.uploadVolumes()
-	h.startRepairs()
 }
 
 func (h *shard) integrateTotals(now time.Duration) {
@@ -183,7 +187,10 @@ func (h *shard) applySeenChange(current change) {
 
 func (h *shard) adjustReachableCount(id int32, delta int16) {
 	counters := &h.counters[id]
-	if counters.reachableCount += delta; counters.reachableCount < h.startBelow && !counters.needsRepair {
+	if counters.reachableCount += delta; len(h.simulation.options.ComputerIDs) > 0 {
+		counters.reachableCount = int16(h.simulation.countComputers(h.volumes[id].holders, h.simulation.isSeenOnline))
+	}
+	if counters.reachableCount < h.startBelow && !counters.needsRepair {
 		counters.needsRepair, h.volumes[id].belowFloorSince = true, h.simulation.now
 	}
 	h.queueVolume(id)
@@ -230,6 +237,11 @@ func (h *shard) uploadVolumes() {
 	s := h.simulation
 	dueCount := (s.countDueVolumes() + len(s.shards) - 1 - h.index) / len(s.shards)
 	for len(h.volumes)+h.refusedCount < dueCount {
+		if s.isFull() {
+			h.fullCount += dueCount - len(h.volumes) - h.refusedCount
+			h.refusedCount = dueCount - len(h.volumes)
+			return
+		}
 		holders, err := h.planner.SelectHolders(s.options.VolumeBytes)
 		if err != nil {
 			h.refusedCount++
@@ -248,6 +260,8 @@ func (h *shard) uploadVolumes() {
 		}
 		h.adjustReachableCount(id, int16(len(holders)))
 		h.recordCopyCount(id)
+		h.mergeLoads()
+		s.storedBytes += s.options.VolumeBytes
 		h.totals.uploadedVolumes++
 		h.totals.initialCopies += len(holders)
 		h.maxCountedCopies = max(h.maxCountedCopies, len(holders))

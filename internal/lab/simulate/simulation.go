@@ -20,10 +20,10 @@ const (
 	// lasts maxFillDuration, or a quarter of the time after the warm-up if that is shorter.
 	fillShare       = 0.9
 	maxFillDuration = 7 * day
-	// A peer stops accepting when it has no capacity for reserveVolumes more volumes.
-	reserveVolumes = 4
 	// minRepairShare is the share of a saturated uplink that is idle between bursts of reads.
 	minRepairShare = 0.02
+	// lastCopyShare is the share of its source's uplink that a last copy gets, whatever readers do.
+	lastCopyShare = 0.8
 	// A read needs requiredUplinkUnits of uplinkUnit bytes per second, which is 4 Mbit/s, to meet its deadline.
 	uplinkUnit, requiredUplinkUnits = 125, 4000
 	// uplinkErrorSigma is the log-normal error of a measured uplink.
@@ -43,6 +43,7 @@ type peer struct {
 	budget                     trafficBudget
 	// usedBytes includes staged transfers.
 	usedBytes   int64
+	computerID  uint64
 	nextSession int32
 	// uplinkUnits is the uplink, from 1 to requiredUplinkUnits.
 	uplinkUnits       int32
@@ -75,6 +76,10 @@ type simulation struct {
 	now                 time.Duration
 	memberCount         int
 	finalVolumeCount    int
+	stepCount           int
+	// storedBytes is the size of all volumes, without their copies.
+	storedBytes       int64
+	capacityUpdatedAt time.Duration
 
 	events []trace.Event
 	// undetected holds the departures that the policy has yet to observe, in order of time.
@@ -143,15 +148,17 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 	}
 	s.finalVolumeCount, s.events = int(volumeCount), modified.ListEvents()
 	for _, p := range modified.Peers {
-		if index := s.population.AddPeer(convertPeer(&p)); p.MonthlyTrafficBytes > 0 {
+		if index := s.population.AddPeer(s.convertPeer(len(s.peers))); p.MonthlyTrafficBytes > 0 {
 			s.cappedPeers = append(s.cappedPeers, index)
 		}
 		state := peer{uplink: float64(max(p.UplinkBytesPerSecond, 1)), budget: trafficBudget{sustainedRate: float64(computeSustainedRate(p.MonthlyTrafficBytes))}}
 		if count := len(p.Sessions); count > 0 && p.Sessions[count-1].End+minPermanentAbsence <= source.Duration {
 			state.leftAt = p.Sessions[count-1].End
 		}
+		state.computerID = options.ComputerIDs[p.ID]
 		state.idleRate, state.uplinkUnits = state.uplink, computeUplinkUnits(state.uplink)
 		s.peers = append(s.peers, state)
+		s.reportSpace(policy.PeerIndex(len(s.peers) - 1))
 	}
 	s.router = readRouter{weights: make([]float64, len(s.peers)), demands: make([]float64, len(s.peers))}
 	if options.ShardCount == 0 {
@@ -165,8 +172,10 @@ func newSimulation(source *trace.Trace, options Options) (*simulation, error) {
 	return s, nil
 }
 
-func convertPeer(p *trace.Peer) policy.PeerSpec {
+func (s *simulation) convertPeer(index int) policy.PeerSpec {
+	p := &s.trace.Peers[index]
 	return policy.PeerSpec{
+		ComputerID:      s.options.ComputerIDs[p.ID],
 		TimeZoneMinutes: p.TimeZoneMinutes, HasTimeZone: p.HasTimeZone, Network: p.ISP, CapacityBytes: p.CapacityBytes,
 		UplinkBytesPerSecond: computeSustainedRate(p.MonthlyTrafficBytes),
 	}
@@ -180,7 +189,7 @@ func computeUplinkUnits(uplink float64) int32 {
 func (s *simulation) reportUplinks() {
 	for index := range s.peers {
 		if p := &s.peers[index]; p.isOnline && !p.hasMeasuredUplink {
-			spec := convertPeer(&s.trace.Peers[index])
+			spec := s.convertPeer(index)
 			spec.MeasuredUplinkBytesPerSecond = int64(math.Ceil(p.uplink * math.Exp(uplinkErrorSigma*s.random.NormFloat64())))
 			s.population.UpdatePeer(policy.PeerIndex(index), spec)
 			p.hasMeasuredUplink = true
@@ -217,12 +226,17 @@ func (s *simulation) advanceTo(now time.Duration) {
 	s.applyEvents()
 	if s.now%time.Hour == 0 {
 		s.reportUplinks()
+		s.updateCapacity()
 	}
 	if s.now <= s.start {
 		return
 	}
-	s.runShards((*shard).runStep)
-	s.mergeLoads()
+	s.runShards((*shard).applyChanges)
+	s.runShardsInTurn((*shard).mergeLoads)
+	s.runShardsInTurn((*shard).uploadVolumes)
+	s.runShards((*shard).planRepairs)
+	s.runShardsInTurn((*shard).startRepairs)
+	s.stepCount++
 	s.updateBudgets()
 	s.recordStep()
 	if s.now%time.Hour == 0 {
@@ -247,6 +261,13 @@ func (s *simulation) runShards(function func(*shard)) {
 	}
 	function(s.shards[0])
 	group.Wait()
+}
+
+// runShardsInTurn is runShards for a function that changes the disks. The first shard rotates, so that none gets all free space.
+func (s *simulation) runShardsInTurn(function func(*shard)) {
+	for offset := range s.shards {
+		function(s.shards[(offset+s.stepCount)%len(s.shards)])
+	}
 }
 
 // applyEvents applies the trace up to now to the peers and to the policy's population.
@@ -299,6 +320,12 @@ func (s *simulation) observeDeparture(departure change, now time.Duration) {
 
 // countDueVolumes returns the number of volumes that clients have tried to upload by now.
 func (s *simulation) countDueVolumes() int {
+	growth := float64(s.memberCount) * float64(s.options.GrowthBytesPerPeerDay) * max(float64(s.now-s.fillEnd), 0) / float64(day)
+	return s.countArchiveVolumes() + int(min(growth/float64(s.options.VolumeBytes), maxVolumeCount))
+}
+
+// countArchiveVolumes is countDueVolumes without GrowthBytesPerPeerDay.
+func (s *simulation) countArchiveVolumes() int {
 	if s.fillEnd == s.start {
 		return s.finalVolumeCount
 	}
@@ -307,26 +334,12 @@ func (s *simulation) countDueVolumes() int {
 	return int(math.Round(share * float64(s.finalVolumeCount)))
 }
 
-// mergeLoads applies the shards' writes and removals to the disks.
-func (s *simulation) mergeLoads() {
-	volumeBytes := s.options.VolumeBytes
-	for _, current := range s.shards {
-		for _, load := range current.loadChanges {
-			p, capacity := &s.peers[load.peer], s.trace.Peers[load.peer].CapacityBytes
-			p.usedBytes += int64(load.volumeCount) * volumeBytes
-			p.budget.spentBytes += float64(int64(max(load.volumeCount, 0)) * volumeBytes)
-			p.exceededQuota = p.exceededQuota || capacity > 0 && p.usedBytes > capacity
-			s.updateAccepting(load.peer)
-		}
-		current.loadChanges = current.loadChanges[:0]
+// computeRepairRate returns the bytes per second that reads leave to the transfer of a volume with reachableCount copies.
+func (p *peer) computeRepairRate(reachableCount int16) float64 {
+	if reachableCount <= 1 {
+		return max(p.uplink-p.readRate, lastCopyShare*p.uplink)
 	}
-}
-
-// updateAccepting tells the policy that a peer accepts new data, unless its disk or its traffic budget is nearly used up.
-func (s *simulation) updateAccepting(index policy.PeerIndex) {
-	p, capacity, volumeBytes := &s.peers[index], s.trace.Peers[index].CapacityBytes, s.options.VolumeBytes
-	hasCapacity := capacity <= 0 || p.usedBytes+min(reserveVolumes*volumeBytes, max(capacity/4, volumeBytes)) <= capacity
-	s.population.SetAccepting(index, hasCapacity && !p.budget.isReadOnly)
+	return max(p.uplink-p.readRate, minRepairShare*p.uplink)
 }
 
 // queuedTransfer is a transfer in its source's order.
@@ -355,12 +368,13 @@ func (s *simulation) advanceTransfers(length time.Duration) {
 			busySeconds = 0
 		}
 		source := &s.peers[t.source]
-		rate := max(source.uplink-source.readRate, minRepairShare*source.uplink)
+		rate := source.computeRepairRate(t.reachableCount)
 		end := min(s.now+length, source.onlineUntil, s.peers[t.plan.Destination].onlineUntil)
 		sentBytes := min(rate*max((end-s.now).Seconds()-busySeconds, 0), t.remainingBytes)
 		busySeconds += sentBytes / rate
 		t.remainingBytes -= sentBytes
 		source.budget.spentBytes += sentBytes
 		t.owner.totals.repairBytes += sentBytes
+		t.owner.totals.extraBytes += sentBytes * float64(len(t.extras))
 	}
 }

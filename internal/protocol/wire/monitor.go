@@ -30,6 +30,9 @@ func SumShardStatuses(shards []*ShardStatus) *ShardStatus {
 		if shard.OutdatedPeerCount > total.OutdatedPeerCount {
 			total.OutdatedPeerCount, total.OutdatedPeerNames = shard.OutdatedPeerCount, shard.OutdatedPeerNames
 		}
+		if shard.Capacity != nil && (total.Capacity == nil || shard.Capacity.LimitBytes < total.Capacity.LimitBytes) {
+			total.Capacity = shard.Capacity
+		}
 		total.PeersKnown = max(total.PeersKnown, shard.PeersKnown)
 		total.MaxCountedCopies = max(total.MaxCountedCopies, shard.MaxCountedCopies)
 		total.FileCount += shard.FileCount
@@ -60,7 +63,17 @@ func addHistogram(sum, histogram []int64) []int64 {
 	return sum
 }
 
-// IsAcceptingUploads reports whether enough churn groups have space for new files.
+// IsAcceptingUploads reports whether enough churn groups have space for new files that the stored ones do not need.
 func (s *ShardStatus) IsAcceptingUploads() bool {
-	return s.GetChurnGroupsAccepting() >= AcknowledgementGroups
+	return s.GetChurnGroupsAccepting() >= AcknowledgementGroups && !s.IsFull()
+}
+
+// GetRoomBytes returns what the sum of all shards' statuses leaves of its capacity.
+func (s *ShardStatus) GetRoomBytes() int64 {
+	return max(s.GetCapacity().GetLimitBytes()-s.GetSealedBytes(), 0)
+}
+
+// IsFull reports whether GetRoomBytes is too little for a file of the mean size, and under a tenth of the capacity.
+func (s *ShardStatus) IsFull() bool {
+	return s.GetCapacity() != nil && s.GetRoomBytes() <= min(s.SealedBytes/max(s.FileCount, 1)-1, s.Capacity.LimitBytes/10)
 }

@@ -1554,8 +1554,10 @@ type ShardStatus struct {
 	OutdatedPeerCount int64    `protobuf:"varint,120,opt,name=outdated_peer_count,json=outdatedPeerCount,proto3" json:"outdated_peer_count,omitempty"`
 	OutdatedPeerNames []string `protobuf:"bytes,121,rep,name=outdated_peer_names,json=outdatedPeerNames,proto3" json:"outdated_peer_names,omitempty"`
 	// The retained versions of the shard's names, and the sum of their sizes.
-	VersionCount  int64 `protobuf:"varint,150,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
-	VersionBytes  int64 `protobuf:"varint,151,opt,name=version_bytes,json=versionBytes,proto3" json:"version_bytes,omitempty"`
+	VersionCount int64 `protobuf:"varint,150,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
+	VersionBytes int64 `protobuf:"varint,151,opt,name=version_bytes,json=versionBytes,proto3" json:"version_bytes,omitempty"`
+	// It is absent while nothing limits the uploads.
+	Capacity      *Capacity `protobuf:"bytes,230,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1744,6 +1746,77 @@ func (x *ShardStatus) GetVersionBytes() int64 {
 	return 0
 }
 
+func (x *ShardStatus) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
+// Capacity describes the whole cluster, as one leader sees it.
+type Capacity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sum of all shards' sealed_bytes beyond which uploads are refused.
+	LimitBytes int64 `protobuf:"varint,1,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	// The mean number of copies that a file needs on these peers.
+	CopyCount float64 `protobuf:"fixed64,2,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	// The largest share of the peers after whose loss the others have space for those copies.
+	RepairableLoss float64 `protobuf:"fixed64,3,opt,name=repairable_loss,json=repairableLoss,proto3" json:"repairable_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Capacity) Reset() {
+	*x = Capacity{}
+	mi := &file_wire_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capacity) ProtoMessage() {}
+
+func (x *Capacity) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
+func (*Capacity) Descriptor() ([]byte, []int) {
+	return file_wire_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Capacity) GetLimitBytes() int64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetCopyCount() float64 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *Capacity) GetRepairableLoss() float64 {
+	if x != nil {
+		return x.RepairableLoss
+	}
+	return 0
+}
+
 // ShardStatuses has the status of every shard, by index.
 type ShardStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1754,7 +1827,7 @@ type ShardStatuses struct {
 
 func (x *ShardStatuses) Reset() {
 	*x = ShardStatuses{}
-	mi := &file_wire_shard_proto_msgTypes[19]
+	mi := &file_wire_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1839,7 @@ func (x *ShardStatuses) String() string {
 func (*ShardStatuses) ProtoMessage() {}
 
 func (x *ShardStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_shard_proto_msgTypes[19]
+	mi := &file_wire_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1852,7 @@ func (x *ShardStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatuses.ProtoReflect.Descriptor instead.
 func (*ShardStatuses) Descriptor() ([]byte, []int) {
-	return file_wire_shard_proto_rawDescGZIP(), []int{19}
+	return file_wire_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatuses) GetShards() []*ShardStatus {
@@ -1933,7 +2006,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"churnGroup\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xdd\a\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x93\b\n" +
 	"\vShardStatus\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\x12!\n" +
@@ -1960,7 +2033,14 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\x13outdated_peer_count\x18x \x01(\x03R\x11outdatedPeerCount\x12.\n" +
 	"\x13outdated_peer_names\x18y \x03(\tR\x11outdatedPeerNames\x12$\n" +
 	"\rversion_count\x18\x96\x01 \x01(\x03R\fversionCount\x12$\n" +
-	"\rversion_bytes\x18\x97\x01 \x01(\x03R\fversionBytes\"C\n" +
+	"\rversion_bytes\x18\x97\x01 \x01(\x03R\fversionBytes\x124\n" +
+	"\bcapacity\x18\xe6\x01 \x01(\v2\x17.holdfast.wire.CapacityR\bcapacity\"s\n" +
+	"\bCapacity\x12\x1f\n" +
+	"\vlimit_bytes\x18\x01 \x01(\x03R\n" +
+	"limitBytes\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x02 \x01(\x01R\tcopyCount\x12'\n" +
+	"\x0frepairable_loss\x18\x03 \x01(\x01R\x0erepairableLoss\"C\n" +
 	"\rShardStatuses\x122\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1a.holdfast.wire.ShardStatusR\x06shardsB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
@@ -1977,7 +2057,7 @@ func file_wire_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_shard_proto_goTypes = []any{
 	(CopyReport_Kind)(0),         // 0: holdfast.wire.CopyReport.Kind
 	(*LookupRequest)(nil),        // 1: holdfast.wire.LookupRequest
@@ -1999,28 +2079,30 @@ var file_wire_shard_proto_goTypes = []any{
 	(*Copy)(nil),                 // 17: holdfast.wire.Copy
 	(*ShardRequest)(nil),         // 18: holdfast.wire.ShardRequest
 	(*ShardStatus)(nil),          // 19: holdfast.wire.ShardStatus
-	(*ShardStatuses)(nil),        // 20: holdfast.wire.ShardStatuses
-	(*FileEntry)(nil),            // 21: holdfast.wire.FileEntry
-	(*LeaderTime)(nil),           // 22: holdfast.wire.LeaderTime
+	(*Capacity)(nil),             // 20: holdfast.wire.Capacity
+	(*ShardStatuses)(nil),        // 21: holdfast.wire.ShardStatuses
+	(*FileEntry)(nil),            // 22: holdfast.wire.FileEntry
+	(*LeaderTime)(nil),           // 23: holdfast.wire.LeaderTime
 }
 var file_wire_shard_proto_depIdxs = []int32{
-	21, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
+	22, // 0: holdfast.wire.LookupResponse.file:type_name -> holdfast.wire.FileEntry
 	5,  // 1: holdfast.wire.LookupResponse.deleted:type_name -> holdfast.wire.FileVersion
 	5,  // 2: holdfast.wire.LookupResponse.pending:type_name -> holdfast.wire.FileVersion
 	8,  // 3: holdfast.wire.BeginUploadResponse.targets:type_name -> holdfast.wire.UploadTarget
 	13, // 4: holdfast.wire.ReportCopiesRequest.reports:type_name -> holdfast.wire.CopyReport
 	0,  // 5: holdfast.wire.CopyReport.kind:type_name -> holdfast.wire.CopyReport.Kind
 	5,  // 6: holdfast.wire.DeleteFileRequest.expected:type_name -> holdfast.wire.FileVersion
-	22, // 7: holdfast.wire.DeleteFileRequest.deadline:type_name -> holdfast.wire.LeaderTime
+	23, // 7: holdfast.wire.DeleteFileRequest.deadline:type_name -> holdfast.wire.LeaderTime
 	5,  // 8: holdfast.wire.DeleteFileRequest.pending:type_name -> holdfast.wire.FileVersion
 	5,  // 9: holdfast.wire.DeleteFileResponse.delete_bound:type_name -> holdfast.wire.FileVersion
 	17, // 10: holdfast.wire.ListCopiesResponse.copies:type_name -> holdfast.wire.Copy
-	19, // 11: holdfast.wire.ShardStatuses.shards:type_name -> holdfast.wire.ShardStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 11: holdfast.wire.ShardStatus.capacity:type_name -> holdfast.wire.Capacity
+	19, // 12: holdfast.wire.ShardStatuses.shards:type_name -> holdfast.wire.ShardStatus
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_shard_proto_init() }
@@ -2037,7 +2119,7 @@ func file_wire_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_shard_proto_rawDesc), len(file_wire_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/httpheader"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
 	"github.com/selwyn-commons/holdfast/internal/gateway/names"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const filesPath = "/v1/files"
@@ -42,6 +43,8 @@ type Config struct {
 	CheckHealth func() error
 	// IsSlow, which may be nil, reports whether clients and load balancers should use other gateways.
 	IsSlow func() bool
+	// DescribeCapacity may be nil. It gets the sum of the shards' statuses.
+	DescribeCapacity func(total *wire.ShardStatus) *client.Capacity
 	// GatewayID is sent with every response, so that clients can find the owners of blocks.
 	GatewayID owner.GatewayID
 	// Metrics receives the handler's metrics, and is what /metrics serves.

@@ -95,7 +95,7 @@ func listClusterMetrics(status client.Status) []prometheus.Metric {
 		newGauge("peers_known", "Peers on record.", status.PeersKnown),
 		newGauge("churn_groups_online", "Churn groups with an online peer.", status.ChurnGroupsOnline),
 		newGauge("churn_groups_accepting", "Churn groups with an online peer that has space for new files.", status.ChurnGroupsAccepting),
-		newGauge("accepting_uploads", "1 when enough churn groups have space for new files.", convertBool(status.AcceptingUploads)),
+		newGauge("accepting_uploads", "1 when there is capacity for new files, in enough churn groups.", convertBool(status.AcceptingUploads)),
 		newGauge("files", "Stored files.", status.FileCount),
 		newGauge("stored_bytes", "Sum of the files' sizes, each counted once.", status.StoredBytes),
 		newGauge("versions", "Retained versions of deleted and overwritten objects.", status.VersionCount),

@@ -18,7 +18,11 @@ func (h *Handler) serveStatus(current exchange) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return h.writeJSON(current, http.StatusOK, summarizeShards(shards)), nil
+	status := summarizeShards(shards)
+	if h.config.DescribeCapacity != nil {
+		status.Capacity = h.config.DescribeCapacity(wire.SumShardStatuses(shards))
+	}
+	return h.writeJSON(current, http.StatusOK, status), nil
 }
 
 func summarizeShards(shards []*wire.ShardStatus) client.Status {

@@ -6,6 +6,7 @@ import {
 } from "./dom.js";
 
 const lowCapacityDays = 30;
+const minRepairableLoss = 0.25;
 // Repair lets a few files wait through the night for their holders. The alert HoldfastFilesAtRisk has the same threshold.
 const normalRiskShare = 0.05;
 const isRiskUnusual = (overview) => overview.files_at_risk > normalRiskShare * overview.file_count;
@@ -23,15 +24,23 @@ export function listStorageConditions(overview) {
     overview.lost_files && ["critical", `${formatQuantity(overview.lost_files, "file")} without an intact copy on any peer`],
     unreachableCount > overview.lost_files && ["critical", `${formatQuantity(unreachableCount - overview.lost_files, "file")} unreachable`],
     overview.missing_coordinators && ["warning", `${overview.missing_coordinator_count} of ${overview.coordinator_count} coordinators did not answer: ${overview.missing_coordinators.join(", ")}`],
-    !shards && !overview.accepting_uploads && ["critical", "Uploads refused: fewer than 3 churn groups are online with free space"],
+    !shards && !overview.accepting_uploads && ["critical", overview.capacity.files?.is_full
+      ? "Uploads refused: the stored files need the remaining space" : "Uploads refused: fewer than 3 churn groups are online with free space"],
     overview.files_at_risk > unreachableCount && isRiskUnusual(overview) && ["warning", `${formatQuantity(overview.files_at_risk, "file")} at risk`],
     overview.over_limit_files && ["warning", `${formatQuantity(overview.over_limit_files, "file")} over the copy limit`],
     (overview.capacity.days_left ?? Infinity) < lowCapacityDays && ["warning", "Capacity is running low"],
+    overview.capacity.files?.repairable_loss < minRepairableLoss && ["warning", describeRepairableLoss(overview.capacity.files)],
   ].filter(Boolean);
 }
 
-function createCapacityTile({ days_left: days, growth_bytes_per_day: growth, free_bytes: freeBytes, unlimited_peer_count: unlimitedCount }) {
-  const free = `${formatBytes(freeBytes)} free${unlimitedCount ? `, besides ${formatQuantity(unlimitedCount, "peer")} without a quota` : ""}`;
+function describeRepairableLoss({ repairable_loss: share }) {
+  return share === 1 ? "Space to repair any loss" : `Space to repair a loss of ${Math.round(100 * share)}% of the peers`;
+}
+
+function createCapacityTile({ files, days_left: days, growth_bytes_per_day: copyGrowth, free_bytes: freeBytes, unlimited_peer_count: unlimitedCount }) {
+  const growth = files ? files.growth_bytes_per_day : copyGrowth;
+  const free = files ? `${describeRepairableLoss(files)}. ${formatBytes(files.room_bytes)} more of files fit`
+    : `${formatBytes(freeBytes)} free${unlimitedCount ? `, besides ${formatQuantity(unlimitedCount, "peer")} without a quota` : ""}`;
   if (growth === null) return createTile("Capacity left", "–", `${free}; growth not measured yet`);
   if (days === null) return createTile("Capacity left", "Not growing", free);
   const value = days > 3650 ? "10+ years" : formatQuantity(Math.floor(days), "day");
