@@ -136,6 +136,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Load generator](load-generator.md)
 - [Swarms, and the walls that they found](swarm.md)
 - [The main job at the archive's size: where the time goes](full-size.md)
+- [An archive that is computed, not stored](computed-archive.md)
 - [From 8 to 64 gateways](gateway-scaling.md)
 - [Running the archive's full size](scale.md)
 - [Runs of the first release](first-release-runs.md)

@@ -2,7 +2,6 @@ package bigcatalog
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,24 +13,29 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
+	"github.com/selwyn-commons/holdfast/internal/lab/computed"
+	"github.com/selwyn-commons/holdfast/internal/lab/numbered"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
-	importID  = 1
-	accessKey = "GENERATEDCATALOG0000"
+	importID = 1
+	// AccessKey is that of a generated catalog's first credential.
+	AccessKey = "GENERATEDCATALOG0000"
 )
 
 // FillOptions describes one coordinator's part of a generated catalog. Only DataDirectory and Address differ between
 // the coordinators.
 type FillOptions struct {
 	Size
-	// HasNames gives each file a name in Bucket. The last was uploaded at UploadEnd.
+	// HasNames gives each file a name in numbered.Bucket. The last was uploaded at UploadEnd.
 	HasNames      bool
 	UploadEnd     time.Time
 	Cluster       *identity.ClusterFile
@@ -39,7 +43,20 @@ type FillOptions struct {
 	DataDirectory string
 	// Address is the coordinator's advertised address.
 	Address string
+	// Archive is nil for records without content.
+	Archive *Archive
 	Logger  *slog.Logger
+}
+
+// Archive describes a catalog whose files a replay's peers serve.
+type Archive struct {
+	Files       *numbered.Files
+	ListHolders func(shard uint32, volumeIndex uint64) (peerIDs []uint64)
+	// Clock and History are written with the records, because running coordinators refuse both once a shard has files.
+	Clock   *wire.Clock
+	History []*wire.ImportHistoryRequest
+	// Credentials are added to the one with AccessKey.
+	Credentials []*wire.Credential
 }
 
 // FillReport describes what Fill wrote.
@@ -54,7 +71,7 @@ type FillReport struct {
 // generated records, in the format of a restore.
 func Fill(ctx context.Context, options FillOptions) (report FillReport, err error) {
 	start := time.Now()
-	directory, err := wire.NewDirectory(options.Cluster.CoordinatorAddresses, options.Settings, &wire.Credential{AccessKey: accessKey, Name: "lab"})
+	directory, err := wire.NewDirectory(options.Cluster.CoordinatorAddresses, options.Settings, &wire.Credential{AccessKey: AccessKey, Name: "lab"})
 	if err != nil {
 		return report, err
 	}
@@ -67,8 +84,12 @@ func Fill(ctx context.Context, options FillOptions) (report FillReport, err erro
 	if entries, _ := os.ReadDir(options.DataDirectory); len(entries) > 0 {
 		return report, fmt.Errorf("data directory %s is not empty; a generated catalog needs a new one", options.DataDirectory)
 	}
-	epochSeed := options.Cluster.Key.Derive("generated catalog epoch", nil)
-	directory.Epoch = 1 + binary.BigEndian.Uint32(epochSeed[:])%wire.MaxEpoch
+	directory.Epoch = computed.DeriveEpoch(options.Cluster.Key)
+	var content *numbered.Files
+	if options.Archive != nil {
+		content, directory.Clock = options.Archive.Files, options.Archive.Clock
+		directory.Credentials = append(directory.Credentials, options.Archive.Credentials...)
+	}
 
 	authority := identity.NewAuthority(options.Cluster.Key)
 	pool := link.NewPool(authority.NewClientTLS())
@@ -82,7 +103,7 @@ func Fill(ctx context.Context, options FillOptions) (report FillReport, err erro
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
 
-	files := generateFiles(options.Cluster.Key, options.RecordCount, options.Settings.ShardCount)
+	files := generateFiles(options.Cluster.Key, content, options.RecordCount, options.Settings.ShardCount)
 	var names *nameTable
 	if options.HasNames {
 		names = newNameTable(files, options.UploadEnd)
@@ -95,23 +116,49 @@ func Fill(ctx context.Context, options FillOptions) (report FillReport, err erro
 		case !slices.Contains(slices.Concat(members.Voters, members.Learners), options.Address):
 		case groupID == wire.RootGroup:
 			tasks.Go(func() error {
-				return host.Bootstrap(groupID, members.Voters, members.Learners, func(batch *pebble.Batch) error { return catalog.SeedRoot(batch, directory) })
+				return host.Bootstrap(groupID, members.Voters, members.Learners, func(batch *pebble.Batch) error {
+					return seedRoot(batch, directory, options.Archive)
+				})
 			})
 		default:
-			layout := newShardLayout(options.Size, files, directory, wire.GetGroupShard(groupID))
+			shard := wire.GetGroupShard(groupID)
 			report.ShardCount++
-			report.RecordCount += layout.FileCount
+			report.RecordCount += uint64(len(files.numbersByShard[shard]))
 			tasks.Go(func() error {
+				layout := newShardLayout(options.Size, files, directory, shard)
 				if names != nil {
-					layout.Names = names.describeShard(layout.Shard)
+					layout.Names = names.describeShard(layout)
+				}
+				if options.Archive != nil {
+					layout.ListHolders = func(volumeIndex uint64) []uint64 { return options.Archive.ListHolders(shard, volumeIndex) }
 				}
 				return fillShard(ctx, host, layout, members, options.Logger)
 			})
 		}
 	}
 	err = tasks.Wait()
-	report.Seconds, report.Token = time.Since(start).Seconds(), authority.DeriveToken(accessKey)
+	report.Seconds, report.Token = time.Since(start).Seconds(), authority.DeriveToken(AccessKey)
 	return report, err
+}
+
+func seedRoot(batch *pebble.Batch, directory *wire.Directory, archive *Archive) error {
+	if err := catalog.SeedRoot(batch, directory); err != nil || archive == nil {
+		return err
+	}
+	root := catalog.NewRoot()
+	if err := root.Load(batch); err != nil {
+		return err
+	}
+	for _, request := range archive.History {
+		command, err := proto.Marshal(&catalogpb.RootCommand{Command: &catalogpb.RootCommand_ImportHistory{ImportHistory: request}})
+		if err == nil {
+			_, err = root.Apply(batch, command)
+		}
+		if err != nil {
+			return fmt.Errorf("write the uptime history: %w", err)
+		}
+	}
+	return nil
 }
 
 func newStateMachine(groupID uint32) consensus.StateMachine {

@@ -41,7 +41,7 @@ func TestFillWritesConsistentShards(t *testing.T) {
 	if err := shard.Load(db); err != nil {
 		t.Fatal(err)
 	}
-	layout := newShardLayout(options.Size, generateFiles(options.Cluster.Key, 3003, 3), &wire.Directory{Epoch: shard.GetMeta().Epoch, Settings: settings}, 2)
+	layout := newShardLayout(options.Size, generateFiles(options.Cluster.Key, nil, 3003, 3), &wire.Directory{Epoch: shard.GetMeta().Epoch, Settings: settings}, 2)
 	var previousID []byte
 	bytesByVolume := map[uint64]int64{}
 	for index := range layout.FileCount {

@@ -1,27 +1,23 @@
 // Package bigcatalog fills coordinators with a catalog of generated records, and measures lookups and commits on it.
 //
-// No generated record has stored content, and the volumes' holders are peers that never connect.
+// Without FillOptions.Archive, no generated record has content, and the volumes' holders are peers that never connect.
 package bigcatalog
 
 import (
 	"fmt"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/lab/computed"
+	"github.com/selwyn-commons/holdfast/internal/lab/numbered"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const (
-	// permutationFactor is a prime above every file count, so multiplying by it permutes the indexes.
-	permutationFactor = 4_294_967_291
-	maxRecordCount    = 2_000_000_000
-	maxFilesPerVolume = 16384
-)
+const maxFilesPerVolume = 16384
 
-// Size describes a generated catalog. Each shard gets an equal part, rounded down.
+// Size describes a generated catalog. Each shard gets an equal part of the volumes, rounded down.
 type Size struct{ RecordCount, VolumeCount, PeerCount uint64 }
 
 // Validate returns an error that names the first parameter that is out of range.
@@ -29,48 +25,62 @@ func (s Size) Validate(settings *wire.Settings) error {
 	switch {
 	case s.VolumeCount < uint64(settings.ShardCount) || s.VolumeCount > s.RecordCount:
 		return fmt.Errorf("volumes is %d; expected from the %d shards to the %d records", s.VolumeCount, settings.ShardCount, s.RecordCount)
-	case s.RecordCount > min(maxRecordCount, s.VolumeCount*maxFilesPerVolume):
-		return fmt.Errorf("records is %d; expected at most %d, and %d for each volume", s.RecordCount, maxRecordCount, maxFilesPerVolume)
+	case s.RecordCount > min(numbered.MaxFileCount, s.VolumeCount*maxFilesPerVolume):
+		return fmt.Errorf("records is %d; expected at most %d, and %d for each volume", s.RecordCount, numbered.MaxFileCount, maxFilesPerVolume)
 	case s.PeerCount < uint64(settings.Target):
 		return fmt.Errorf("peers is %d; expected at least the target of %d", s.PeerCount, settings.Target)
 	}
 	return nil
 }
 
-// GetFirstFileID returns the lowest ID of a shard's generated files.
+// GetFirstFileID returns the ID of the first of a shard's generated files.
 func (s Size) GetFirstFileID(key crypt.Key, shardCount, shard uint32) crypt.FileID {
-	files := generateFiles(key, s.RecordCount, shardCount)
+	files := generateFiles(key, nil, s.RecordCount, shardCount)
 	return files.ids[files.numbersByShard[shard][0]]
 }
 
 // shardLayout computes any record of one shard from its index.
 type shardLayout struct {
 	catalog.BulkShard
-	files         *fileTable
-	peerCount     uint64
-	inverseFactor uint64
+	files   *fileTable
+	volumes computed.ShardLayout
+	// positions has each file's index in files.numbersByShard, in order of file ID.
+	positions []uint32
+	peerCount uint64
 }
 
 func newShardLayout(size Size, files *fileTable, directory *wire.Directory, shard uint32) *shardLayout {
-	shardCount := uint64(directory.Settings.ShardCount)
-	l := &shardLayout{files: files, peerCount: size.PeerCount}
+	numbers := files.numbersByShard[shard]
+	l := &shardLayout{
+		files: files, positions: files.sortByID(numbers), peerCount: size.PeerCount,
+		volumes: computed.NewShardLayout(uint64(len(numbers)), size.VolumeCount/uint64(directory.Settings.ShardCount)),
+	}
 	l.BulkShard = catalog.BulkShard{
-		Shard: shard, Directory: directory, FileCount: size.RecordCount / shardCount, VolumeCount: size.VolumeCount / shardCount,
+		Shard: shard, Directory: directory, FileCount: l.volumes.FileCount, VolumeCount: l.volumes.VolumeCount,
 		GetFile: l.getFile, ListVolumeFiles: l.listVolumeFiles, ListHolders: l.listHolders,
 	}
-	l.inverseFactor = new(big.Int).ModInverse(big.NewInt(permutationFactor), new(big.Int).SetUint64(l.FileCount)).Uint64()
 	return l
 }
 
+// getNumber returns the number of the file at an index in order of file ID.
+func (l *shardLayout) getNumber(index uint64) uint32 {
+	return l.files.numbersByShard[l.Shard][l.positions[index]]
+}
+
+func (l *shardLayout) makeEntry(number uint32, generation uint64) *wire.FileEntry {
+	sealedSize := crypt.ComputeSealedSize(l.files.computeSize(number))
+	return &wire.FileEntry{FileId: l.files.ids[number][:], Generation: generation, SealedSize: sealedSize}
+}
+
 func (l *shardLayout) getFile(index uint64) (file *wire.FileEntry, volumeIndex uint64) {
-	id, position := &l.files.ids[l.files.numbersByShard[l.Shard][index]], index*permutationFactor%l.FileCount
-	return &wire.FileEntry{FileId: id[:], Generation: position/l.VolumeCount + 1, SealedSize: crypt.ComputeSealedSize(computeSize(id))}, position % l.VolumeCount
+	volumeIndex, generation := l.volumes.FindVolume(uint64(l.positions[index]))
+	return l.makeEntry(l.getNumber(index), generation), volumeIndex
 }
 
 func (l *shardLayout) listVolumeFiles(volumeIndex uint64) (files []*wire.FileEntry) {
-	for position := volumeIndex; position < l.FileCount; position += l.VolumeCount {
-		file, _ := l.getFile(position * l.inverseFactor % l.FileCount)
-		files = append(files, file)
+	first, end := l.volumes.GetPositions(volumeIndex)
+	for index, number := range l.files.numbersByShard[l.Shard][first:end] {
+		files = append(files, l.makeEntry(number, uint64(index)+1))
 	}
 	return files
 }

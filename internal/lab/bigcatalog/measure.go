@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/lab/archive"
+	"github.com/selwyn-commons/holdfast/internal/lab/computed"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/lab/stats"
 	"github.com/selwyn-commons/holdfast/internal/lab/summary"
@@ -104,7 +105,7 @@ func (o *OperationReport) addRow(table *summary.Table, label string) {
 // does, but writes no bytes, so it must run only against a generated catalog. Commits need online peers.
 func Measure(ctx context.Context, servers *remote.Servers, options MeasureOptions) (*MeasureReport, error) {
 	directory := servers.Directory
-	if !slices.ContainsFunc(directory.Credentials, func(credential *wire.Credential) bool { return credential.AccessKey == accessKey }) {
+	if !slices.ContainsFunc(directory.Credentials, func(credential *wire.Credential) bool { return credential.AccessKey == AccessKey }) {
 		return nil, errors.New("the cluster was not created by catalog fill; commits without bytes would damage its catalog")
 	}
 	if err := errors.Join(options.ValidateLoad(), options.Validate(directory.Settings)); err != nil {
@@ -112,10 +113,10 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 	}
 	var layouts []*shardLayout
 	if options.LookupClientCount > 0 {
-		files := generateFiles(servers.ClusterFile.Key, options.RecordCount, directory.Settings.ShardCount)
-		for shard := range directory.Settings.ShardCount {
-			layouts = append(layouts, newShardLayout(options.Size, files, directory, shard))
-		}
+		files := generateFiles(servers.ClusterFile.Key, nil, options.RecordCount, directory.Settings.ShardCount)
+		layouts = make([]*shardLayout, directory.Settings.ShardCount)
+		computed.VisitInParallel(len(layouts), func(shard int) { layouts[shard] = newShardLayout(options.Size, files, directory, uint32(shard)) })
+		layouts = slices.DeleteFunc(layouts, func(layout *shardLayout) bool { return layout.FileCount == 0 })
 	}
 	report := &MeasureReport{}
 	var group sync.WaitGroup
@@ -129,7 +130,7 @@ func Measure(ctx context.Context, servers *remote.Servers, options MeasureOption
 		report.Commits = runClients(ctx, options.CommitClientCount, options.Duration, func(ctx context.Context) error { return commitRecord(ctx, servers) })
 	})
 	group.Go(func() {
-		uploader := newUploader(options, servers.Authority.DeriveToken(accessKey))
+		uploader := newUploader(options, servers.Authority.DeriveToken(AccessKey))
 		report.Uploads = runClients(ctx, options.UploadClientCount, options.Duration, uploader.uploadObject)
 	})
 	group.Wait()

@@ -10,6 +10,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/numbered"
 )
 
 // uploadedBytes is small, so that the catalog is what limits the uploads.
@@ -30,7 +32,7 @@ func newUploader(options MeasureOptions, token string) *uploader {
 func (u *uploader) uploadObject(ctx context.Context) error {
 	content := make([]byte, uploadedBytes)
 	_, _ = cryptorand.Read(content) // It never returns an error.
-	url := fmt.Sprintf("%s/v1/buckets/%s/objects/%s.%x", u.GatewayURLs[rand.N(len(u.GatewayURLs))], Bucket, formatKey(uint32(rand.N(u.RecordCount))), content[:6])
+	url := fmt.Sprintf("%s/v1/buckets/%s/objects/%s.%x", u.GatewayURLs[rand.N(len(u.GatewayURLs))], numbered.Bucket, numbered.FormatKey(uint32(rand.N(u.RecordCount))), content[:6])
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, bytes.NewReader(content))
 	if err != nil {
 		return err

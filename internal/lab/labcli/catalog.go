@@ -10,6 +10,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/lab/bigcatalog"
+	"github.com/selwyn-commons/holdfast/internal/lab/numbered"
 	"github.com/selwyn-commons/holdfast/internal/lab/remote"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -41,7 +42,7 @@ func newCatalogFillCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "new data directory of the coordinator")
 	flags.StringVar(&options.Address, "advertise-address", "", "the coordinator's address in the cluster file")
 	addCatalogSizeFlags(flags, &options.Size)
-	flags.BoolVar(&options.HasNames, "names", false, "give each file a name in the bucket "+bigcatalog.Bucket+", with its reference and index entries")
+	flags.BoolVar(&options.HasNames, "names", false, "give each file a name in the bucket "+numbered.Bucket+", with its reference and index entries")
 	flags.TimeVar(&options.UploadEnd, "upload-end", time.Now().UTC().Truncate(24*time.Hour), []string{time.DateOnly},
 		"`date` at whose start the last name was uploaded; the same for every coordinator")
 	settingsFlags := cliutil.AddSettingsFlags(flags, options.Settings)

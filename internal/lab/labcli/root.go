@@ -21,6 +21,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	cliutil.AddJSONFlag(root)
 	root.AddCommand(
+		newArchiveCommand(),
 		newBenchmarkCommand(),
 		newCatalogCommand(),
 		newCheckCommand(),

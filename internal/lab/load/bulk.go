@@ -62,12 +62,12 @@ func (g *Generator) Preload(ctx context.Context) (PreloadReport, error) {
 	return report, nil
 }
 
-// Audit reads and checks every acknowledged file. It retries failures until no read has succeeded for
-// Options.RetryTimeout. A file that stays unreadable is a violation.
+// Audit reads and checks every acknowledged file, and a sample of Options.Archive. It retries failures until no read has
+// succeeded for Options.RetryTimeout. A file that stays unreadable is a violation.
 func (g *Generator) Audit(ctx context.Context) (AuditReport, error) {
 	start := time.Now()
 	defer g.startHealthChecks(ctx)()
-	files := g.ranking.listFiles()
+	files := append(g.ranking.listFiles(), g.listAuditedFiles()...)
 	retries := &retrier{start: start, timeout: g.options.RetryTimeout}
 	var unreadableCount, cacheHitCount atomic.Int64
 	err := g.forEachIndex(ctx, len(files), func(ctx context.Context, index int) error {

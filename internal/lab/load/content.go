@@ -7,26 +7,22 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/lab/archive"
 	"github.com/selwyn-commons/holdfast/internal/lab/content"
 )
 
-const (
-	// minFileSize is one AES block, which makes all files of a run distinct.
-	minFileSize = aes.BlockSize
-	// sizeSigma is the shape of the log-normal sizes: the median is a third of the mean, and p99 is 11 times the mean.
-	sizeSigma = 1.5
-	// maxSizeRatio caps a file's size, as a multiple of the mean.
-	maxSizeRatio = 128
-)
+// minFileSize is one AES block, which makes all files of a run distinct.
+const minFileSize = aes.BlockSize
 
 // file identifies generated content.
 type file struct {
 	index uint64
 	size  int64
 	hash  [32]byte
+	// isArchived is set for a file of Options.Archive, whose index is its number. isNamed then selects the request's path.
+	isArchived, isNamed bool
 }
 
 // contentSource derives each file's size and bytes from its index.
@@ -57,8 +53,8 @@ func (s *contentSource) computeSize(index uint64) int64 {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], s.seed)
 	binary.LittleEndian.PutUint64(seed[8:], index)
-	ratio := math.Exp(sizeSigma*rand.New(rand.NewChaCha8(seed)).NormFloat64() - sizeSigma*sizeSigma/2)
-	return max(minFileSize, int64(float64(s.meanSize)*min(ratio, maxSizeRatio)))
+	ratio := archive.ComputeSizeRatio(rand.New(rand.NewChaCha8(seed)).NormFloat64())
+	return max(minFileSize, int64(float64(s.meanSize)*ratio))
 }
 
 func (s *contentSource) createFile(index uint64) file {
@@ -74,8 +70,16 @@ func (s *contentSource) writeContent(writer io.Writer, f file) error {
 }
 
 // verifyContent consumes body. It returns content.ErrWrongBytes, content.ErrWrongLength or the reader's error.
-func (s *contentSource) verifyContent(body io.Reader, f file) error {
-	expected := s.generator.OpenRange(f.index, 0, f.size)
+func (g *Generator) verifyContent(body io.Reader, f file) error {
+	var expected interface {
+		io.Writer
+		CheckEnd() error
+	}
+	if f.isArchived {
+		expected = g.options.Archive.Files.NewVerifier(uint32(f.index))
+	} else {
+		expected = g.content.generator.OpenRange(f.index, 0, f.size)
+	}
 	if err := content.Copy(expected, body); err != nil {
 		return err
 	}

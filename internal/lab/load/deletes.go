@@ -25,7 +25,7 @@ func (g *Generator) generateDeletes(ctx context.Context, results *recorder) {
 		if !sleepUntil(ctx, scheduled) {
 			return
 		}
-		if f, ok := g.ranking.removeFile(); ok && !workers.submitTask(f) {
+		if f, ok := g.selectDeletedFile(random); ok && !workers.submitTask(f) {
 			results.recordDelete(outcome{cause: causeOverflow})
 		}
 	}
@@ -33,9 +33,16 @@ func (g *Generator) generateDeletes(ctx context.Context, results *recorder) {
 
 // deleteFile deletes a file, or its name if it has one. After a 204 it reads the file at the next gateway, and records a
 // violation if that serves it.
-func (g *Generator) deleteFile(f file) (result outcome) {
+func (g *Generator) deleteFile(f file) outcome {
+	if f.isArchived {
+		return g.deleteArchivedFile(f)
+	}
 	g.deletedIndexes.Store(f.index, struct{}{})
-	deadline, path := time.Now().Add(uploadTimeout), g.getFilePath(f)
+	return g.deletePath(g.getFilePath(f))
+}
+
+func (g *Generator) deletePath(path string) (result outcome) {
+	deadline := time.Now().Add(uploadTimeout)
 	status, body, err := g.exchange(http.MethodDelete, path, deadline)
 	if err != nil || status != http.StatusNoContent {
 		result.cause, result.detail = classifyFailure(err, deadline, status, body)
@@ -48,6 +55,9 @@ func (g *Generator) deleteFile(f file) (result outcome) {
 
 // isDeleted reports whether a delete of the file has begun, so that a read which was scheduled before may find no file.
 func (g *Generator) isDeleted(f file) bool {
+	if f.isArchived {
+		return g.isNumberDeleted(uint32(f.index))
+	}
 	_, isDeleted := g.deletedIndexes.Load(f.index)
 	return isDeleted
 }

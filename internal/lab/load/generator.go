@@ -34,6 +34,7 @@ const (
 	streamUploads
 	streamDeletes
 	streamWarmUp
+	streamAudit
 )
 
 // Generator owns a set of generated files and the connections to a cluster's gateways.
@@ -48,6 +49,8 @@ type Generator struct {
 	requestCount  atomic.Uint64
 	// deletedIndexes has the index of each file whose delete has begun.
 	deletedIndexes sync.Map
+	// deletedNumbers has the same for the files of Options.Archive.
+	deletedNumbers sync.Map
 
 	violationMutex sync.Mutex
 	violations     Violations
@@ -113,7 +116,7 @@ func (g *Generator) GetViolations() Violations {
 
 // Run sends reads, uploads and deletes for Options.Duration, or until ctx ends, and waits for those in flight.
 func (g *Generator) Run(ctx context.Context) (*Report, error) {
-	if g.options.ReadRate > 0 && len(g.ranking.listFiles()) == 0 {
+	if g.options.ReadRate > 0 && g.options.Archive == nil && len(g.ranking.listFiles()) == 0 {
 		return nil, errors.New("no file is stored; call Preload before Run")
 	}
 	if err := partition.CheckStartTime(g.options.StartTime); err != nil {
@@ -132,8 +135,13 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 	group.Go(func() { results.monitorCluster(ctx, g) })
 	sleepUntil(ctx, results.start.Add(g.options.Duration))
 	elapsed := min(time.Since(results.start), g.options.Duration)
-	group.Wait()
-	results.sampleStatus(g)
+	// The drain's repairs and departures belong to no hour.
+	if g.options.Drain > 0 {
+		results.sampleStatus(g)
+	}
+	if group.Wait(); g.options.Drain == 0 {
+		results.sampleStatus(g)
+	}
 	report, err := results.buildReport(elapsed)
 	if err != nil {
 		return nil, err
@@ -166,11 +174,12 @@ type scheduledRead struct {
 	scheduled time.Time
 }
 
-func (r *recorder) publishRead(read scheduledRead, latency time.Duration, hasFailed bool) {
+func (r *recorder) publishRead(read scheduledRead, result outcome, latency time.Duration) {
 	if r.options.OnRead != nil {
 		r.options.OnRead(ReadResult{
-			Hash: read.file.hash, ScheduledTime: read.scheduled, Latency: latency, HasFailed: hasFailed,
-			IsMiss: hasFailed || latency > r.options.computeDeadline(read.file.size),
+			Hash: read.file.hash, ScheduledTime: read.scheduled, Latency: latency, Deadline: r.options.computeDeadline(read.file.size),
+			HasFailed: result.cause != "" && result.cause != causeLate, IsMiss: result.cause != "",
+			Cause: result.cause, IsCacheHit: result.cacheHit,
 		})
 	}
 }
@@ -190,17 +199,17 @@ func (g *Generator) generateReads(ctx context.Context, results *recorder, stream
 			return
 		}
 		latency := time.Since(read.scheduled)
-		results.publishRead(read, latency, result.cause != "")
 		if result.cause == "" && latency > deadline {
 			result.cause = causeLate
 		}
+		results.publishRead(read, result, latency)
 		results.recordRead(read, result, latency, lag)
 	})
 	defer workers.close()
 	random := rand.New(rand.NewPCG(g.options.getSliceSeed(), stream))
 	popularityRandom := rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 	for scheduled := range stats.ListArrivals(random, g.options.ReadRate, results.start, duration) {
-		selected, isLocal := g.ranking.sampleFile(popularityRandom, g.options.ZipfExponent, g.options.Slice)
+		selected, isLocal := g.sampleFile(popularityRandom)
 		if !isLocal {
 			continue
 		}
@@ -209,7 +218,7 @@ func (g *Generator) generateReads(ctx context.Context, results *recorder, stream
 		}
 		read := scheduledRead{file: selected, scheduled: scheduled}
 		if !workers.submitTask(read) {
-			results.publishRead(read, 0, true)
+			results.publishRead(read, outcome{cause: causeOverflow}, 0)
 			results.recordRead(read, outcome{cause: causeOverflow}, 0, time.Since(scheduled))
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"math"
 	"net/http"
 	"time"
+
+	"github.com/selwyn-commons/holdfast/internal/lab/numbered"
 )
 
 const bucketPath = "/v1/buckets/load"
@@ -18,7 +20,10 @@ func (g *Generator) isNamed(index uint64) bool {
 
 // getFilePath returns the path that reads and deletes the file. A key is its content's hash, so that no two runs share one.
 func (g *Generator) getFilePath(f file) string {
-	if g.isNamed(f.index) {
+	switch {
+	case f.isArchived && f.isNamed:
+		return "/v1/buckets/" + numbered.Bucket + "/objects/" + numbered.FormatKey(uint32(f.index))
+	case !f.isArchived && g.isNamed(f.index):
 		return bucketPath + "/objects/" + hex.EncodeToString(f.hash[:])
 	}
 	return "/v1/files/" + hex.EncodeToString(f.hash[:])

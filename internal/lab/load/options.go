@@ -39,6 +39,8 @@ type Options struct {
 	// FileCount is the number of files that Preload uploads.
 	FileCount    int   `json:"files"`
 	MeanFileSize int64 `json:"mean_file_size"`
+	// Archive, unless nil, has files that the cluster stores already. They get most reads, and all deletes.
+	Archive *Archive `json:"-"`
 	// FixedSize gives every file MeanFileSize bytes instead of a log-normal size.
 	FixedSize bool `json:"fixed_size"`
 	// ZipfExponent skews popularity; 0 is uniform.
@@ -70,6 +72,8 @@ type Options struct {
 	Drain time.Duration `json:"-"`
 	// TimeScale is trace seconds per real second; it sets the length of the report's hours.
 	TimeScale float64 `json:"-"`
+	// StatusInterval is the time between requests for the status; 0 selects one that suits TimeScale.
+	StatusInterval time.Duration `json:"-"`
 	// RetryTimeout is how long Preload and Audit retry without any success before they fail.
 	RetryTimeout time.Duration `json:"-"`
 	// OnAcknowledged, when set, receives the hash of each acknowledged upload. It must not block.
@@ -82,12 +86,15 @@ type Options struct {
 
 // ReadResult describes one read. One that is correct but late has not failed.
 type ReadResult struct {
-	Hash          [32]byte
-	ScheduledTime time.Time
-	Latency       time.Duration
-	HasFailed     bool
+	Hash              [32]byte
+	ScheduledTime     time.Time
+	Latency, Deadline time.Duration
+	HasFailed         bool
 	// IsMiss is set if the read has failed or is late.
 	IsMiss bool
+	// Cause is the key in Report.MissCauses, or empty.
+	Cause      string
+	IsCacheHit bool
 }
 
 // NewDefaultOptions returns the defaults of the load command.
@@ -103,7 +110,7 @@ func (o *Options) Validate() error {
 	switch {
 	case o.FileCount < 0:
 		return fmt.Errorf("files is %d; expected at least 0", o.FileCount)
-	case o.FileCount == 0 && o.ReadRate > 0:
+	case o.FileCount == 0 && o.ReadRate > 0 && o.Archive == nil:
 		return errors.New("files is 0; reads need at least 1 preloaded file")
 	case o.FileCount > 0 && o.FileCount < o.Slice.GetCount():
 		return fmt.Errorf("files is %d; expected at least 1 for each of the %d slices", o.FileCount, o.Slice.GetCount())

@@ -20,6 +20,8 @@ type population struct {
 	NameShare     float64
 	// Files are in order of popularity.
 	Files []populationFile
+	// DeletedNumbers are those of Options.Archive.
+	DeletedNumbers []uint32
 }
 
 type populationFile struct {
@@ -34,6 +36,9 @@ func (g *Generator) SavePopulation(path string) error {
 	saved.NameShare = g.options.NameShare
 	for _, f := range g.ranking.listFiles() {
 		saved.Files = append(saved.Files, populationFile{f.index, f.size, f.hash})
+	}
+	for number := range g.deletedNumbers.Range {
+		saved.DeletedNumbers = append(saved.DeletedNumbers, number.(uint32))
 	}
 	var buffer bytes.Buffer
 	if err := gob.NewEncoder(&buffer).Encode(saved); err != nil {
@@ -65,7 +70,10 @@ func (g *Generator) LoadPopulation(path string) error {
 	g.nextFileIndex.Store(saved.NextFileIndex)
 	g.ranking.files = make([]file, len(saved.Files))
 	for rank, f := range saved.Files {
-		g.ranking.files[rank] = file{f.Index, f.Size, f.Hash}
+		g.ranking.files[rank] = file{index: f.Index, size: f.Size, hash: f.Hash}
+	}
+	for _, number := range saved.DeletedNumbers {
+		g.deletedNumbers.Store(number, struct{}{})
 	}
 	return nil
 }

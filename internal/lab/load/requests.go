@@ -104,7 +104,7 @@ func (g *Generator) readFile(f file, deadline time.Time) outcome {
 			return err
 		}
 		result.cacheHit = response.IsCacheHit
-		return g.content.verifyContent(response.Body, f)
+		return g.verifyContent(response.Body, f)
 	}
 	retried, err := g.sendWithRetry(&r, deadline, func(pool *gatewayPool, err error) bool {
 		// A gateway that dies cannot finish its responses; one that still serves has no reason to cut a body short.

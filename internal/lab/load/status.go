@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -27,6 +28,7 @@ func (g *Generator) FetchStatus() (client.Status, error) {
 // monitorCluster samples the status and logs progress until the run's duration ends.
 func (r *recorder) monitorCluster(ctx context.Context, g *Generator) {
 	statusInterval := min(max(r.hourDuration/statusSamplesPerHour, minStatusInterval), maxStatusInterval)
+	statusInterval = cmp.Or(g.options.StatusInterval, statusInterval)
 	progressInterval := min(max(r.hourDuration, minProgressInterval), maxProgressInterval)
 	nextProgress, end := r.start.Add(progressInterval), r.start.Add(g.options.Duration)
 	for {

@@ -44,6 +44,9 @@ type churnDriver struct {
 	plan    *plan
 	options *Options
 	nodes   NodeController
+	// loss ends when the peers with isLost must depart.
+	loss      context.Context
+	startLoss context.CancelFunc
 
 	mutex sync.Mutex
 	// Trace time is traceBase + (now - realBase) * scale.
@@ -59,6 +62,7 @@ type churnDriver struct {
 
 func newChurnDriver(p *plan, options *Options) *churnDriver {
 	d := &churnDriver{plan: p, options: options, traceBase: p.start, states: make([]peerState, len(p.peers))}
+	d.loss, d.startLoss = context.WithCancel(context.Background())
 	for index, peer := range p.peers {
 		state := &d.states[index]
 		state.isRunning, state.hasStarted = peer.onlineAtStart, peer.onlineAtStart
@@ -87,7 +91,11 @@ func (d *churnDriver) getTraceTimeLocked(now time.Time) time.Duration {
 func (d *churnDriver) runWindow(ctx context.Context, realStart time.Time) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range d.plan.peers {
-		group.Go(func() error { return d.runPeer(ctx, index, realStart) })
+		if d.plan.peers[index].isLost {
+			group.Go(func() error { return d.runPeerUntilLoss(ctx, index, realStart) })
+		} else {
+			group.Go(func() error { return d.runPeer(ctx, index, realStart) })
+		}
 	}
 	group.Go(func() error { return sleepUntil(ctx, d.convertToRealTime(realStart, d.plan.end)) })
 	return group.Wait()

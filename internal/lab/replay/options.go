@@ -57,6 +57,8 @@ type Options struct {
 	ClusterFile string `json:"-"`
 	// Slice selects the peers that this machine runs. It needs ClusterFile.
 	Slice partition.Slice `json:"-"`
+	// Archive, unless nil, gives the peers their copies of a generated catalog's files. It needs ClusterFile.
+	Archive *Archive `json:"-"`
 	// StartTime, unless zero, is when Run starts the window.
 	StartTime time.Time `json:"-"`
 	// Seed determines the choice of peers and of silent departures.
@@ -99,6 +101,9 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("uplink scale is %v; expected more than 0 and at most 1000000", o.UplinkScale)
 	case o.Slice.GetCount() > 1 && o.ClusterFile == "":
 		return fmt.Errorf("slice is %v; slices need the cluster file of shared servers", &o.Slice)
+	case o.Archive != nil && (o.ClusterFile == "" || o.PeersPerProcess < 2 || o.PeerCount != 0):
+		return fmt.Errorf("peers is %d, with %d per process; a generated archive needs all peers, in a swarm, and a cluster file",
+			o.PeerCount, o.PeersPerProcess)
 	case o.PeerDelay < 0:
 		return fmt.Errorf("peer delay is %v; expected at least 0", o.PeerDelay)
 	case o.GatewayCount < 1:

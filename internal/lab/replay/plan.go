@@ -40,6 +40,10 @@ type peerPlan struct {
 	isStable bool
 	// wipedAfterEnd is set when the peer is offline at the window's end and its next session has an empty disk.
 	wipedAfterEnd bool
+	// The rest is set only with Options.Archive. index is that among the peers of all slices.
+	member trace.Peer
+	index  int
+	isLost bool
 }
 
 type peerEvent struct {
@@ -56,6 +60,9 @@ func buildPlan(source *trace.Trace, options *Options) (*plan, error) {
 		return nil, fmt.Errorf("warm-up days %v and hours %v do not fit in the trace's %.2f days", options.WarmupDays, options.Hours, source.Duration.Hours()/24)
 	}
 	members := source.ListMembers(p.start, p.end)
+	if options.Archive != nil {
+		members = source.ListMembers(0, p.end) // Former members have copies on record.
+	}
 	if len(members) == 0 {
 		return nil, fmt.Errorf("the trace has no member between %v and %v", p.start, p.end)
 	}
@@ -71,6 +78,11 @@ func buildPlan(source *trace.Trace, options *Options) (*plan, error) {
 	for index, member := range members {
 		peer := p.planPeer(member.Sessions, source.Duration-options.Settings.GetDepartureTimeout(), random)
 		peer.spec = buildPeerSpec(index, member, options.UplinkScale)
+		if options.Archive != nil {
+			peer.member, peer.index = member, index
+			peer.spec.QuotaBytes = int64(float64(member.CapacityBytes) * options.UplinkScale)
+			peer.isLost = random.Float64() < options.Archive.LostShare
+		}
 		p.peers = append(p.peers, peer)
 	}
 	p.markStablePeers()

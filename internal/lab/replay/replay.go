@@ -90,11 +90,14 @@ func (r *Replay) startCluster(options localcluster.Options, start func(localclus
 			return err
 		}
 		options.StartPeer = r.swarm.StartPeer
+		r.prepareSwarm()
 	}
 	if r.cluster, err = start(options); err != nil && r.swarm != nil {
 		r.swarm.Close()
 	}
-	r.driver.nodes = r.cluster
+	if r.driver.nodes = r.cluster; r.options.Archive != nil {
+		r.driver.nodes = archiveNodes{r.cluster, r}
+	}
 	return err
 }
 

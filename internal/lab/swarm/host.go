@@ -15,7 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/fdtable"
+	"github.com/selwyn-commons/holdfast/internal/lab/computed"
 	"github.com/selwyn-commons/holdfast/internal/peer"
+	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -28,6 +30,14 @@ type StartRequest struct {
 	Spec                          []byte
 	DataDirectory, InvitationFile string
 	SendDelay                     time.Duration
+	// NewDisk, unless nil, replaces the peer's computed copies. Otherwise it keeps those of its last run, if any.
+	NewDisk *DiskRequest
+}
+
+// DiskRequest describes a peer's computed copies. Index is the same for all peers.
+type DiskRequest struct {
+	Index      computed.IndexConfig
+	Placements []computed.Placement
 }
 
 // Exit describes a peer that ended by itself.
@@ -39,6 +49,11 @@ type Host struct {
 	logger        *slog.Logger
 	peers         sync.Map // name to the latest *hostedPeer
 	exits         chan Exit
+
+	diskMutex sync.Mutex
+	// index is nil until the first DiskRequest, and then stays open.
+	index *computed.Index
+	disks map[string]*computed.Disk
 }
 
 type hostedPeer struct {
@@ -49,19 +64,20 @@ type hostedPeer struct {
 
 // Serve runs peers for the Swarm that started this process, which ends it. The peers dial from sourceAddress.
 func Serve(sourceAddress netip.Addr) error {
-	if err := lowerPriority(); err != nil {
-		return fmt.Errorf("lower the host's priority: %w", err)
-	}
 	debug.SetGCPercent(hostGCPercent)
 	fdtable.Reserve()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	server := rpc.NewServer()
-	if err := server.Register(&Host{sourceAddress: sourceAddress, logger: logger, exits: make(chan Exit)}); err != nil {
+	host := &Host{sourceAddress: sourceAddress, logger: logger, exits: make(chan Exit), disks: map[string]*computed.Disk{}}
+	if err := server.Register(host); err != nil {
 		return err
 	}
 	server.ServeConn(openParentConnection())
 	return nil
 }
+
+// LowerPriority makes the host yield the cores to the servers.
+func (h *Host) LowerPriority(_ int, _ *struct{}) error { return lowerPriority() }
 
 // StartPeer starts a peer that is not running, and does not wait for it to connect.
 func (h *Host) StartPeer(request StartRequest, _ *struct{}) error {
@@ -70,6 +86,10 @@ func (h *Host) StartPeer(request StartRequest, _ *struct{}) error {
 		return err
 	}
 	invitation, err := os.ReadFile(request.InvitationFile)
+	if err != nil {
+		return err
+	}
+	disk, err := h.prepareDisk(spec.Name, request.NewDisk)
 	if err != nil {
 		return err
 	}
@@ -86,6 +106,9 @@ func (h *Host) StartPeer(request StartRequest, _ *struct{}) error {
 			settings.UplinkBytesPerSecond = spec.UplinkBytesPerSecond
 		},
 	}
+	if disk != nil {
+		config.WrapStore = func(packs *pack.Store) peer.Store { return computed.NewStore(packs, disk, config.Logger) }
+	}
 	go func() {
 		err := peer.Run(ctx, config)
 		close(started.done)
@@ -94,6 +117,21 @@ func (h *Host) StartPeer(request StartRequest, _ *struct{}) error {
 		}
 	}()
 	return nil
+}
+
+// prepareDisk returns nil for a peer without computed copies.
+func (h *Host) prepareDisk(name string, request *DiskRequest) (disk *computed.Disk, err error) {
+	h.diskMutex.Lock()
+	defer h.diskMutex.Unlock()
+	if request != nil && h.index == nil {
+		if h.index, err = computed.OpenIndex(request.Index); err != nil {
+			return nil, err
+		}
+	}
+	if request != nil {
+		h.disks[name], err = computed.NewDisk(h.index, request.Placements)
+	}
+	return h.disks[name], err
 }
 
 func (h *Host) getPeer(name string) *hostedPeer {

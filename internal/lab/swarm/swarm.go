@@ -7,6 +7,7 @@
 package swarm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,11 +32,17 @@ const HostCommandName = "swarm-host"
 
 // Swarm assigns peers to hosts in turn, in the order of their first start, so that all hosts share a burst of starts.
 type Swarm struct {
-	hostCount int
+	// LogDirectory, if set before the first start, replaces the directory of the peers' log files.
+	LogDirectory string
+	// KeepsPriority, if set before then, gives the hosts the servers' CPU priority.
+	KeepsPriority bool
+	hostCount     int
 
 	mutex       sync.Mutex
 	hosts       []*hostClient
 	hostsByPeer map[string]*hostClient
+	// newDisks has the *DiskRequest of each peer's next start, by name.
+	newDisks sync.Map
 }
 
 // New returns a swarm that starts each host with its first peer. The caller must call Close.
@@ -48,7 +55,7 @@ func New(peerCount, peersPerHost int) (*Swarm, error) {
 
 // StartPeer implements localcluster.Options.StartPeer.
 func (s *Swarm) StartPeer(start localcluster.PeerStart) (localcluster.Process, error) {
-	host, err := s.assignHost(start.Spec.Name, filepath.Dir(start.LogFile))
+	host, err := s.assignHost(start.Spec.Name, cmp.Or(s.LogDirectory, filepath.Dir(start.LogFile)))
 	if err != nil {
 		return nil, err
 	}
@@ -59,10 +66,26 @@ func (s *Swarm) StartPeer(start localcluster.PeerStart) (localcluster.Process, e
 	started := &peerClient{host: host, name: start.Spec.Name, onUnexpectedExit: start.OnUnexpectedExit}
 	host.peers.Store(started.name, started)
 	request := StartRequest{Spec: spec, DataDirectory: start.DataDirectory, InvitationFile: start.InvitationFile, SendDelay: start.SendDelay}
+	if disk, isNew := s.newDisks.LoadAndDelete(started.name); isNew {
+		request.NewDisk = disk.(*DiskRequest)
+	}
 	if err := host.client.Call("Host.StartPeer", request, nil); err != nil {
 		return nil, fmt.Errorf("swarm host with the log %s: %w", host.logFile, err)
 	}
 	return started, nil
+}
+
+// ReplaceDisk gives a peer other computed copies from its next start on.
+func (s *Swarm) ReplaceDisk(peerName string, disk DiskRequest) { s.newDisks.Store(peerName, &disk) }
+
+// ListProcessIDs returns those of the hosts that have started.
+func (s *Swarm) ListProcessIDs() (processIDs []int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, host := range s.hosts {
+		processIDs = append(processIDs, host.process.GetPID())
+	}
+	return processIDs
 }
 
 func (s *Swarm) assignHost(peerName, logDirectory string) (*hostClient, error) {
@@ -77,6 +100,11 @@ func (s *Swarm) assignHost(peerName, logDirectory string) (*hostClient, error) {
 			return nil, fmt.Errorf("start swarm host %d: %w", len(s.hosts), err)
 		}
 		s.hosts = append(s.hosts, host)
+		if !s.KeepsPriority {
+			if err := host.client.Call("Host.LowerPriority", 0, nil); err != nil {
+				return nil, fmt.Errorf("lower the priority of the swarm host with the log %s: %w", host.logFile, err)
+			}
+		}
 	}
 	s.hostsByPeer[peerName] = s.hosts[len(s.hostsByPeer)%s.hostCount]
 	return s.hostsByPeer[peerName], nil

@@ -1,0 +1,2 @@
+// Package archives tests the main job on a generated archive.
+package archives
