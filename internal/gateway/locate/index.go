@@ -14,41 +14,17 @@ import (
 )
 
 const (
-	// indexReplicaCount gateways index each shard, however many there are.
-	indexReplicaCount   = 3
 	indexUpdateInterval = 500 * time.Millisecond
 	indexTimeout        = time.Second
+	// otherIndexTimeout bounds how long the files that an incomplete index has found wait for the other indexes.
+	otherIndexTimeout = 200 * time.Millisecond
 )
-
-// indexAssignment names the gateways that index a shard according to one directory, in the order in which this one asks them.
-type indexAssignment struct {
-	directory *wire.Directory
-	addresses []string
-}
 
 // indexAnswer is the location index's answer about one file. The zero value stands for none.
 type indexAnswer struct {
 	file *Location
 	// isAbsent means that the file can exist only if it is newer than the index, or the catalog has forgotten it.
 	isAbsent bool
-}
-
-func (s *shard) listIndexGateways() []string {
-	r := s.resolver
-	directory := r.config.Cluster.GetDirectory()
-	if current := s.indexAssignment.Load(); current != nil && current.directory == directory {
-		return current.addresses
-	}
-	addresses := wire.RankGateways(uint64(s.index), directory.ListAwaitedGateways())
-	if addresses = addresses[:min(len(addresses), indexReplicaCount)]; len(addresses) > 0 {
-		first := slices.Index(addresses, r.config.Address)
-		if first < 0 {
-			first = int(r.registration.IncarnationID / 2 % uint64(len(addresses)))
-		}
-		addresses = slices.Concat(addresses[first:], addresses[:first])
-	}
-	s.indexAssignment.Store(&indexAssignment{directory, addresses})
-	return addresses
 }
 
 // keepIndexUpdated follows the shard's leader while this gateway is one of those that index the shard, until the Resolver closes.
@@ -72,7 +48,7 @@ func (s *shard) keepIndexUpdated() {
 		}
 		isComplete := table.GetState().IsComplete
 		if wasComplete && !isComplete {
-			r.config.Logger.Warn("the location index is full, so some reads without the catalog would ask every peer; add gateways, or raise --location-index-bytes",
+			r.config.Logger.Warn("the location index is full, so some reads without the catalog would ask every peer; add gateways or memory",
 				"shard", s.index, "location_index_bytes", r.config.IndexBytes)
 		}
 		wasComplete = isComplete
@@ -91,6 +67,17 @@ func (r *Resolver) CountIndexedFiles() (count int64) {
 
 // GetIndexBytes returns the memory of the location index.
 func (r *Resolver) GetIndexBytes() int64 { return r.config.IndexBytes - r.freeIndexBytes.Load() }
+
+// EstimateCompleteIndexBytes returns the memory that the location index would take with all files of its shards.
+func (r *Resolver) EstimateCompleteIndexBytes() int64 {
+	byteCount := r.GetIndexBytes()
+	for _, s := range r.shards {
+		if table := s.indexTable.Load(); table != nil {
+			byteCount += table.GetState().MissingBytes
+		}
+	}
+	return byteCount
+}
 
 // FindLocations serves wire.FindLocations.
 func (r *Resolver) FindLocations(request *wire.FindLocationsRequest) (*wire.FindLocationsResponse, error) {
@@ -151,33 +138,47 @@ func (s *shard) lookUpInIndex(ctx context.Context, id crypt.FileID) indexAnswer 
 // queryIndex returns an answer for each of the shard's files ids, or nil if no gateway has given one.
 func (s *shard) queryIndex(ids []crypt.FileID) []indexAnswer {
 	r, cacheVersion := s.resolver, s.cacheVersion.Load()
-	response := s.callIndexGateways(&wire.FindLocationsRequest{
-		Epoch: r.registration.Epoch, Shard: s.index, Files: wire.NewLookupBatchRequest(ids, r.registration.ShardCount),
+	request := &wire.FindLocationsRequest{Epoch: r.registration.Epoch, Shard: s.index, Files: wire.NewLookupBatchRequest(ids, r.registration.ShardCount)}
+	ctx, cancel := context.WithTimeout(r.ctx, indexTimeout)
+	defer cancel()
+	var answers []indexAnswer
+	s.callIndexGateways(ctx, request, func(response *wire.FindLocationsResponse) (isFinal bool) {
+		if response.GetLocations() == nil {
+			return false
+		}
+		if answers == nil {
+			answers = make([]indexAnswer, len(ids))
+		}
+		now := time.Now()
+		for index, found := range response.Locations.ListLocations(len(ids)) {
+			if answers[index].file == nil {
+				// A cached location must not retain the whole answer.
+				found.Holders = slices.Clone(found.Holders)
+				answers[index] = indexAnswer{file: s.newIndexedLocation(ids[index], &found, cacheVersion, now), isAbsent: response.IsComplete && !found.IsFound()}
+			}
+		}
+		if response.IsComplete || !slices.ContainsFunc(answers, func(answer indexAnswer) bool { return answer.file == nil }) {
+			return true
+		}
+		// Each index that is full lacks other files.
+		time.AfterFunc(otherIndexTimeout, cancel)
+		return false
 	})
-	if response.GetLocations() == nil {
-		return nil
-	}
-	answers, now := make([]indexAnswer, len(ids)), time.Now()
-	for index, found := range response.Locations.ListLocations(len(ids)) {
-		// A cached location must not retain the whole answer.
-		found.Holders = slices.Clone(found.Holders)
-		answers[index] = indexAnswer{file: s.newIndexedLocation(ids[index], &found, cacheVersion, now), isAbsent: response.IsComplete && !found.IsFound()}
-	}
 	return answers
 }
 
-// callIndexGateways returns the first response, or nil. It asks the next gateway when a call fails or takes lookupHedgeDelay.
-func (s *shard) callIndexGateways(request *wire.FindLocationsRequest) *wire.FindLocationsResponse {
+// callIndexGateways passes responses to accept until that returns true. It also asks the next gateway when a call fails or takes lookupHedgeDelay.
+func (s *shard) callIndexGateways(ctx context.Context, request *wire.FindLocationsRequest, accept func(*wire.FindLocationsResponse) (isFinal bool)) {
 	r, addresses := s.resolver, s.listIndexGateways()
 	if len(addresses) > 0 && addresses[0] == r.config.Address {
-		if response, err := r.FindLocations(request); err == nil {
-			return response
+		if response, err := r.FindLocations(request); err == nil && accept(response) {
+			return
 		}
 		addresses = addresses[1:]
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(r.ctx, indexTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := make(chan *wire.FindLocationsResponse, len(addresses))
 	for pendingCount := 0; pendingCount > 0 || len(addresses) > 0; {
@@ -195,11 +196,10 @@ func (s *shard) callIndexGateways(request *wire.FindLocationsRequest) *wire.Find
 		}
 		select {
 		case response := <-responses:
-			if pendingCount--; response != nil {
-				return response
+			if pendingCount--; accept(response) {
+				return
 			}
 		case <-hedge:
 		}
 	}
-	return nil
 }

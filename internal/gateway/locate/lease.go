@@ -33,7 +33,6 @@ type shard struct {
 	// gapCount counts the renewals that omitted deletes. A load has followed the first loadedGapCount of them.
 	gapCount, loadedGapCount atomic.Uint64
 
-	indexAssignment atomic.Pointer[indexAssignment]
 	// indexTable is nil unless this gateway indexes the shard.
 	indexTable   atomic.Pointer[locationindex.Table]
 	indexLookups batch.Batcher[crypt.FileID, indexAnswer]

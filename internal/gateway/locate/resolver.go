@@ -127,6 +127,9 @@ type Resolver struct {
 	otherGateways *tombstoneExchange
 	// lookupBatchers maps a coordinator's address to its *lookupBatcher.
 	lookupBatchers sync.Map
+
+	assignmentMutex sync.Mutex
+	assignment      indexAssignment
 }
 
 // Start returns a Resolver that runs until ctx ends or Close is called. The root group must have committed registration.

@@ -27,6 +27,8 @@ const (
 	entryKeyBytes  = wire.FileKeyBytes - bucketKeyBytes
 	// volumeOverheadBytes estimates the heap cost of a volume without its contents.
 	volumeOverheadBytes = 160
+	// typicalEntryBytes includes the unused part of a bucket.
+	typicalEntryBytes = 20
 	// A bucket grows by one part in growthDivisor. append would leave up to half of it unused.
 	growthDivisor = 8
 )
@@ -64,6 +66,8 @@ type State struct {
 	// IsLoaded is set once the table has had every live file that fits, and IsComplete while all fit.
 	IsLoaded, IsComplete bool
 	FileCount            int64
+	// MissingBytes estimates the memory of the files that do not fit.
+	MissingBytes int64
 }
 
 type volume struct {

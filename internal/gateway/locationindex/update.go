@@ -59,6 +59,7 @@ func (t *Table) publishState() {
 	for number := range t.unindexed {
 		state.FileCount -= t.volumes[number].live.Subtract(t.volumes[number].indexed).Count()
 	}
+	state.MissingBytes = (t.liveCount - state.FileCount) * typicalEntryBytes
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.state = state
