@@ -19,8 +19,10 @@ import (
 const (
 	prefixFeed = 'C' // sequence number -> wire.ObjectChange
 
-	// maxFeedEntries is an apply rule.
-	maxFeedEntries = 1_000_000
+	// These limits are apply rules. maxFeedEntries is that before catalog version 6. maxVersion6FeedEntries lasts for wire.FeedRetention
+	// at 12 changes a second, in which time a shard would get over twice the files that it is meant for.
+	maxFeedEntries         = 1_000_000
+	maxVersion6FeedEntries = 32_000_000
 )
 
 func describeChangedVersion(object *wire.ObjectRecord) *wire.ChangedVersion {
@@ -44,13 +46,20 @@ func (t *shardTransaction) appendToFeed(name *wire.FileName, current, next *wire
 	t.meta.Feed.Next++
 }
 
-// trimFeed drops the entries beyond maxFeedEntries, and those from before a Unix time.
+func getFeedLimit(meta *catalogpb.ShardMeta) uint64 {
+	if meta.CatalogVersion >= wire.CatalogVersion6 {
+		return maxVersion6FeedEntries
+	}
+	return maxFeedEntries
+}
+
+// trimFeed drops the entries beyond the limit, and those from before a Unix time.
 func (t *shardTransaction) trimFeed(cutoffMs int64) {
 	feed := t.meta.Feed
 	if feed == nil {
 		return
 	}
-	first := feed.Next - min(feed.Next-feed.First, maxFeedEntries)
+	first := feed.Next - min(feed.Next-feed.First, getFeedLimit(t.meta))
 	// Times ascend apart from the differences of leaders' clocks, which are small beside wire.FeedRetention.
 	first += uint64(sort.Search(int(feed.Next-first), func(offset int) bool {
 		change := &wire.ObjectChange{}
@@ -61,6 +70,15 @@ func (t *shardTransaction) trimFeed(cutoffMs int64) {
 		t.fail(t.batch.DeleteRange(makeKey(prefixFeed, feed.First), makeKey(prefixFeed, first), nil))
 		feed.First = first
 	}
+}
+
+// DescribeFeed returns the Unix time of the feed's oldest entry, or 0 without one, and whether the feed has reached its limit of entries.
+func (s *Shard) DescribeFeed(reader pebble.Reader) (oldestMs int64, isFull bool, err error) {
+	page, err := ReadFeed(reader, &wire.ReadFeedRequest{Limit: 1})
+	if err != nil || len(page.Changes) == 0 {
+		return 0, false, err
+	}
+	return page.Changes[0].TimeMs, page.Range.Next-page.Range.First >= getFeedLimit(s.GetMeta()), nil
 }
 
 // ReadFeed returns the first changes under a prefix, which may be none although later ones exist.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -89,6 +90,30 @@ func TestSweepTrimsFeedByAgeAndCount(t *testing.T) {
 	transaction.flush()
 	requireSuccess(t, batch.Commit(pebble.NoSync))
 	requireFirst(7)
+}
+
+func TestVersion6KeepsFeedForItsRetention(t *testing.T) {
+	shard := openShardWithFeed(t)
+	shard.raiseVersion(wire.CatalogVersion6)
+	for index := range 10 {
+		change := newVersionedChange(fmt.Sprint(index), 1, 0, 0)
+		change.ProposedMs = int64(1000 + index)
+		shard.applyChange(change)
+	}
+	// The archive's 167 uploads a second, in its least number of shards.
+	const archiveEntries = 167 * uint64(wire.FeedRetention/time.Second) / 16
+	for _, test := range []struct{ next, expectedFirst uint64 }{{archiveEntries, 0}, {maxVersion6FeedEntries + 7, 7}} {
+		batch := shard.db.NewIndexedBatch()
+		transaction := &shardTransaction{transaction: transaction{batch: batch}, meta: proto.CloneOf(shard.GetMeta())}
+		transaction.meta.Feed.Next = test.next
+		transaction.trimFeed(0)
+		transaction.flush()
+		requireSuccess(t, batch.Commit(pebble.NoSync))
+		oldestMs, isFull, err := shard.DescribeFeed(shard.db)
+		if err != nil || oldestMs != 1000+int64(test.expectedFirst) || isFull != (test.expectedFirst > 0) {
+			t.Errorf("after %d changes, the oldest is from %d and the feed is full: %t, %v; expected it to start at %d", test.next, oldestMs, isFull, err, test.expectedFirst)
+		}
+	}
 }
 
 func TestSearchContinuesAfterItsBudget(t *testing.T) {

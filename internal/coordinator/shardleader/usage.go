@@ -2,6 +2,9 @@ package shardleader
 
 import (
 	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
@@ -48,7 +51,20 @@ func (l *Leader) GetUsage(ctx context.Context, request *wire.ShardUsageRequest) 
 			err = l.addFilesAtRisk(risk)
 		}
 	}
+	if err == nil {
+		err = l.addFeedAge(usage)
+	}
 	return usage, err
+}
+
+func (l *Leader) addFeedAge(usage *wire.ShardUsage) error {
+	return l.Group.View(func(reader pebble.Reader) error {
+		oldestMs, isFull, err := l.Shard.DescribeFeed(reader)
+		if usage.IsFeedFull = isFull; oldestMs > 0 {
+			usage.FeedAgeMs = max(0, time.Now().UnixMilli()-oldestMs)
+		}
+		return err
+	})
 }
 
 // addFilesAtRisk lists the first of a volume's files that have the fewest reachable copies.

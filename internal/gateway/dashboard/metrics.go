@@ -57,6 +57,8 @@ func (d *Dashboard) Collect(metrics chan<- prometheus.Metric) {
 		addGauge("capacity_room_bytes", "What is left of that limit.", float64(files.RoomBytes), nil)
 		addGauge("repairable_loss_ratio", "Largest share of the peers whose loss the others have space to repair.", files.RepairableLoss, nil)
 	}
+	addGauge("feed_age_seconds", "Age of the oldest change from which a consumer of the change feed can continue.", overview.Feed.AgeSeconds, nil)
+	addGauge("full_feed_shards", "Shards whose change feed drops changes because of their number.", float64(overview.Feed.FullShardCount), nil)
 	if days := overview.Capacity.DaysLeft; days != nil {
 		addGauge("capacity_left_seconds", "Time until uploads are refused, at the last week's growth.", *days*daySeconds, nil)
 	}

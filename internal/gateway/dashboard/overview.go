@@ -46,6 +46,8 @@ type Overview struct {
 	ActiveTransfers int64          `json:"active_transfers"`
 	VolumesAtRisk   []VolumeAtRisk `json:"volumes_at_risk"`
 
+	Feed Feed `json:"feed"`
+
 	Stability [stabilityClassCount]StabilityClass `json:"stability"`
 	Capacity  Capacity                            `json:"capacity"`
 }
@@ -101,6 +103,7 @@ func (s *snapshot) summarize(directory *wire.Directory, shards []*wire.ShardUsag
 	s.volumesAtRisk, s.volunteers = wire.SelectVolumesAtRisk(risks), s.listVolunteers()
 	s.describeRisks(s.volumesAtRisk)
 	o.UplinkBytesPerSecond = s.sumUplinks()
+	o.Feed = summarizeFeeds(shards)
 	s.summarizePeers()
 	if growth, ok := measureGrowth(samples); ok && len(o.MissingShards) == 0 {
 		growth *= max(float64(o.Target), float64(o.Capacity.StoredBytes)/float64(max(1, total.SealedBytes)))

@@ -406,8 +406,11 @@ type ShardUsage struct {
 	LostFiles int64 `protobuf:"varint,9,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
 	// The leader's coordinator.
 	CoordinatorAddress string `protobuf:"bytes,10,opt,name=coordinator_address,json=coordinatorAddress,proto3" json:"coordinator_address,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The age of the change feed's oldest entry, or 0 without one. A full feed drops entries before their time.
+	FeedAgeMs     int64 `protobuf:"varint,11,opt,name=feed_age_ms,json=feedAgeMs,proto3" json:"feed_age_ms,omitempty"`
+	IsFeedFull    bool  `protobuf:"varint,12,opt,name=is_feed_full,json=isFeedFull,proto3" json:"is_feed_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -487,6 +490,20 @@ func (x *ShardUsage) GetCoordinatorAddress() string {
 		return x.CoordinatorAddress
 	}
 	return ""
+}
+
+func (x *ShardUsage) GetFeedAgeMs() int64 {
+	if x != nil {
+		return x.FeedAgeMs
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetIsFeedFull() bool {
+	if x != nil {
+		return x.IsFeedFull
+	}
+	return false
 }
 
 // PeerUsageRequest sums the peers' totals over shards that one coordinator leads.
@@ -1262,7 +1279,7 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\x11ShardUsageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtotals_only\x18\x02 \x01(\bR\n" +
-	"totalsOnly\"\xcd\x02\n" +
+	"totalsOnly\"\x8f\x03\n" +
 	"\n" +
 	"ShardUsage\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.holdfast.wire.ShardStatusR\x06status\x12\x1b\n" +
@@ -1273,7 +1290,10 @@ const file_wire_monitor_proto_rawDesc = "" +
 	"\n" +
 	"lost_files\x18\t \x01(\x03R\tlostFiles\x12/\n" +
 	"\x13coordinator_address\x18\n" +
-	" \x01(\tR\x12coordinatorAddressJ\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"M\n" +
+	" \x01(\tR\x12coordinatorAddress\x12\x1e\n" +
+	"\vfeed_age_ms\x18\v \x01(\x03R\tfeedAgeMs\x12 \n" +
+	"\fis_feed_full\x18\f \x01(\bR\n" +
+	"isFeedFullJ\x04\b\x05\x10\x06J\x04\b\a\x10\bJ\x04\b\b\x10\t\"M\n" +
 	"\x10PeerUsageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rsummed_shards\x18\x02 \x03(\rR\fsummedShards\"\xc1\x01\n" +
