@@ -106,9 +106,13 @@ func (s *Session) RefillLogStores(ctx context.Context, timeout time.Duration) er
 		return err
 	}
 	return s.repeatUntilServing(ctx, timeout, confirmDisks, func(log client.CatalogLog) error {
-		if slices.ContainsFunc(log.Groups, func(group client.LogGroup) bool { return len(group.Copies) == 0 }) {
-			return errors.New(strings.Join(log.Problems, "; "))
+		filled := slices.DeleteFunc(slices.Clone(log.Groups), func(group client.LogGroup) bool { return len(group.Copies) == 0 })
+		switch {
+		case len(filled) == len(log.Groups):
+			return nil
+		case slices.ContainsFunc(log.Stores, func(store client.LogStore) bool { return store.State == "running" }):
+			return fmt.Errorf("the log stores are being filled, and have %d of %d groups", len(filled), len(log.Groups))
 		}
-		return nil
+		return errors.New(strings.Join(log.Problems, "; "))
 	})
 }

@@ -34,12 +34,13 @@ func (v Views) Summarize() client.CatalogLog {
 			groupCount = max(groupCount, replica.GroupId+1)
 		}
 	}
+	hasRunningStore := slices.ContainsFunc(v.listStores(nil), func(store client.LogStore) bool { return store.State == "running" })
 	problems, limits := groupsByMessage{}, groupsByMessage{}
 	for groupID := range groupCount {
 		group, replica := v.describeGroup(groupID)
 		log.Groups = append(log.Groups, group)
 		log.State = statesBySeverity[max(slices.Index(statesBySeverity, log.State), slices.Index(statesBySeverity, group.State))]
-		problems.addMessages(groupID, listProblems(group))
+		problems.addMessages(groupID, listProblems(group, hasRunningStore))
 		limits.addMessages(groupID, listLimits(replica, isTrial))
 	}
 	log.Stores, log.Problems, log.Limits = v.listStores(log.Groups), problems.formatMessages(groupCount), limits.formatMessages(groupCount)
@@ -115,9 +116,11 @@ func countCopies(copies []client.LogCopy) (storeCount, currentCount int) {
 	return storeCount, currentCount
 }
 
-func listProblems(group client.LogGroup) (problems []string) {
+func listProblems(group client.LogGroup, hasRunningStore bool) (problems []string) {
 	if group.Reason != "" {
 		problems = append(problems, group.State+": "+group.Reason)
+	} else if len(group.Copies) == 0 && hasRunningStore {
+		problems = append(problems, "no log store yet, so only the coordinators have the log; the running stores are being filled")
 	} else if len(group.Copies) == 0 {
 		problems = append(problems, "no log store yet, so only the coordinators have the log; start a gateway")
 	}

@@ -60,3 +60,13 @@ func TestStoreProgressCountsLagAndMissingLeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupWithoutStoreAsksForGatewayOnlyIfNoStoreRuns(t *testing.T) {
+	view := &logstorepb.StatusResponse{Replicas: []*logstorepb.ReplicaStatus{{IsLeader: true}}}
+	for _, expected := range []string{"start a gateway", "being filled"} {
+		if problems := (Views{"c1": view}).Summarize().Problems; len(problems) != 1 || !strings.HasSuffix(problems[0], expected) {
+			t.Errorf("with the stores %v, the problems are %q; expected %q", view.Announcements, problems, expected)
+		}
+		view.Announcements = []*logstorepb.Announcement{{Address: "a:1"}}
+	}
+}
