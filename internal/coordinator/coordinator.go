@@ -11,12 +11,13 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/base/ballast"
 	"github.com/selwyn-commons/holdfast/internal/base/batch"
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
@@ -87,8 +88,8 @@ type coordinator struct {
 	exportBarriers exportBarrierTable
 	// verifications is nil unless this coordinator leads shard 0.
 	verifications atomic.Pointer[verifyjob.Controller]
-	// fillSemaphore limits the filling of indexes to one core, because it follows a failover.
-	fillSemaphore *semaphore.Weighted
+	// background runs all work that no client's read or change waits for.
+	background *background.Class
 	// unreachedGatewayCount is the greatest recent number of lost gateways, for wire.CoordinatorStatus.
 	unreachedGatewayCount atomic.Uint32
 
@@ -128,7 +129,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	c := &coordinator{
 		config: config, opened: make(chan struct{}),
 		changedPeers: changeset.New[uint64, struct{}](), peerTableChanged: make(chan struct{}),
-		leaders: map[uint32]*shardleader.Leader{}, fillSemaphore: semaphore.NewWeighted(1),
+		leaders: map[uint32]*shardleader.Leader{}, background: background.NewClass(runtime.GOMAXPROCS(0)),
 	}
 	// A cold start asks outdated gateways for a log too.
 	c.pool = compat.NewPool(authority, logstore.ReportMethod.ID)
@@ -154,6 +155,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		Directory: filepath.Join(config.DataDirectory, groupsDirectoryName), Address: config.AdvertiseAddress, Pool: c.pool,
 		Logger: config.Logger, CacheBytes: config.CacheBytes, TrustDisk: config.TrustDisk, NewStateMachine: newStateMachine, Lead: c.lead,
 		ListPossibleStores: c.listPossibleStores,
+		Background:         c.background,
 		ListFilledStores:   c.listFilledStores,
 		MayLackStores:      c.mayLackStores,
 	}, mux)

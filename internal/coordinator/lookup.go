@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -192,11 +193,7 @@ func (c *coordinator) maintainIndex(ctx context.Context, group *consensus.Group)
 	c.setIndex(shard, index)
 	defer index.Close()
 	defer c.setIndex(shard, nil)
-	if c.fillSemaphore.Acquire(ctx, 1) != nil {
-		return
-	}
-	err := index.Fill(ctx)
-	c.fillSemaphore.Release(1)
+	err := index.Fill(ctx, catalog.BackgroundViewer{Database: group, Class: c.background, Kind: background.Indexing})
 	c.config.Logger.Info("indexed files", "shard", shard, "files", index.CountFiles(), "duration", time.Since(start).Round(time.Millisecond))
 	for err == nil && syncutil.Sleep(ctx, syncutil.GetTimeToTick(indexSweepInterval)) {
 		err = index.RemoveDeleted()

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -70,6 +71,7 @@ func (c *coordinator) serveMetrics(ctx context.Context, methods *link.Mux) error
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(prometheus.CollectorFunc(c.collectGroupMetrics), collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(prometheus.CollectorFunc(c.background.Collect))
 	registry.MustRegister(newCallCollector(methods), c.config.Memory.NewCollector(memorybudget.ComputeRequiredBytes))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
@@ -87,7 +89,7 @@ func (c *coordinator) serveMetrics(ctx context.Context, methods *link.Mux) error
 				http.Error(writer, fmt.Sprintf("group %d is waiting: %s", group.ID(), status.WaitReason), http.StatusServiceUnavailable)
 				return
 			} else if status.AppliedIndex < status.RequiredIndex {
-				http.Error(writer, fmt.Sprintf("the replica of group %d is catching up, and lacks %d entries", group.ID(), status.RequiredIndex-status.AppliedIndex), http.StatusServiceUnavailable)
+				http.Error(writer, describeLag(group.ID(), status.RequiredIndex-status.AppliedIndex), http.StatusServiceUnavailable)
 				return
 			}
 		}
@@ -110,4 +112,12 @@ func (c *coordinator) serveMetrics(ctx context.Context, methods *link.Mux) error
 	server := &http.Server{Addr: c.config.MetricsAddress, Handler: mux, ReadHeaderTimeout: metricsHeaderTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	return server.ListenAndServe()
+}
+
+// describeLag gives no count for a replica that is empty or from before a restore, because a restore skips 2^32 indexes.
+func describeLag(groupID uint32, indexCount uint64) string {
+	if indexCount > math.MaxInt32 {
+		return fmt.Sprintf("the replica of group %d is catching up, and needs a snapshot", groupID)
+	}
+	return fmt.Sprintf("the replica of group %d is catching up, and lacks %d entries", groupID, indexCount)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/shardleader"
@@ -66,18 +67,20 @@ func (c *coordinator) readPeerTablePage(_ context.Context, request *wire.PeerTab
 		return nil, link.Errorf(link.CodeUnavailable, "coordinator %s has not loaded its peer table yet", c.config.AdvertiseAddress)
 	}
 	page := &wire.PeerTablePage{HasMore: true}
-	for page.HasMore && len(page.Rows) < peerTablePageRows {
-		current.Read(func(table *peertable.Table) {
-			peers := table.Peers[min(int64(request.StartIndex)+int64(len(page.Rows)), int64(len(table.Peers))):]
-			page.HasMore, page.PolicyMs = len(peers) > peerTableRowsPerLock, table.Now.Milliseconds()
-			for _, peer := range peers[:min(len(peers), peerTableRowsPerLock)] {
-				page.Rows = append(page.Rows, &wire.PeerTableRow{
-					PeerId: peer.ID, Spec: peer.Spec, State: peerStateNames[peer.State],
-					ChurnGroup: table.Population.GetGroupName(peer.Index), Availability: float32(table.Population.GetAvailability(peer.Index)),
-				})
-			}
-		})
-	}
+	c.background.Run(background.Monitoring, func(turn *background.Turn) {
+		for ; page.HasMore && len(page.Rows) < peerTablePageRows; turn.Yield() {
+			current.Read(func(table *peertable.Table) {
+				peers := table.Peers[min(int64(request.StartIndex)+int64(len(page.Rows)), int64(len(table.Peers))):]
+				page.HasMore, page.PolicyMs = len(peers) > peerTableRowsPerLock, table.Now.Milliseconds()
+				for _, peer := range peers[:min(len(peers), peerTableRowsPerLock)] {
+					page.Rows = append(page.Rows, &wire.PeerTableRow{
+						PeerId: peer.ID, Spec: peer.Spec, State: peerStateNames[peer.State],
+						ChurnGroup: table.Population.GetGroupName(peer.Index), Availability: float32(table.Population.GetAvailability(peer.Index)),
+					})
+				}
+			})
+		}
+	})
 	return page, nil
 }
 
@@ -87,7 +90,7 @@ func (c *coordinator) readHistoryPage(_ context.Context, request *wire.HistoryPa
 	if root.Directory == nil {
 		return nil, c.newUnconfirmedError()
 	}
-	err = group.View(func(reader pebble.Reader) (err error) {
+	err = catalog.BackgroundViewer{Database: group, Class: c.background, Kind: background.Monitoring}.View(func(reader pebble.Reader) (err error) {
 		page, err = catalog.ReadHistoryPage(reader, request.Cursor, historyPageBytes)
 		return err
 	})

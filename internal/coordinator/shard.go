@@ -123,7 +123,7 @@ func (c *coordinator) runShardLeader(ctx, raftTerm context.Context, group *conse
 	_, _ = rand.Read(seed[:]) // It never returns an error.
 	leader := shardleader.New(shardleader.Config{
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), PeerTable: current.PeerTable, Network: c.newShardNetwork(group, monitor),
-		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed,
+		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, Background: c.background,
 		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) }, AdvanceTakedown: c.requestTakedownStep,
 		GetStoredBytes: func() int64 { return c.estimateStoredBytes(current.settings.ShardCount) },
 	})

@@ -11,11 +11,26 @@ import (
 type Iterator struct {
 	inner *pebble.Iterator
 	err   error
+	// yield, if not nil, is called after every yieldInterval moves.
+	yield     func()
+	moveCount int
+}
+
+const yieldInterval = 32
+
+// YieldingReader is a reader whose iterators call Yield every few moves, so that a long scan can pause.
+type YieldingReader struct {
+	pebble.Reader
+	Yield func()
 }
 
 // NewIterator replaces reader.NewIter, which the linter forbids elsewhere.
 func NewIterator(reader pebble.Reader, options *pebble.IterOptions) (*Iterator, error) {
-	return wrapIterator(reader.NewIter(options)) //nolint:forbidigo // This is the one permitted call.
+	iterator, err := wrapIterator(reader.NewIter(options)) //nolint:forbidigo // This is the one permitted call.
+	if yielding, ok := reader.(YieldingReader); ok && err == nil {
+		iterator.yield = yielding.Yield
+	}
+	return iterator, err
 }
 
 func wrapIterator(inner *pebble.Iterator, err error) (*Iterator, error) {
@@ -45,10 +60,22 @@ func (i *Iterator) First() bool { return i.Error() == nil && i.inner.First() }
 func (i *Iterator) Last() bool { return i.Error() == nil && i.inner.Last() }
 
 // SeekGE moves to the first key that is at least key.
-func (i *Iterator) SeekGE(key []byte) bool { return i.Error() == nil && i.inner.SeekGE(key) }
+func (i *Iterator) SeekGE(key []byte) bool {
+	i.countMove()
+	return i.Error() == nil && i.inner.SeekGE(key)
+}
 
 // Next moves to the next key.
-func (i *Iterator) Next() bool { return i.Error() == nil && i.inner.Next() }
+func (i *Iterator) Next() bool {
+	i.countMove()
+	return i.Error() == nil && i.inner.Next()
+}
+
+func (i *Iterator) countMove() {
+	if i.moveCount++; i.yield != nil && i.moveCount%yieldInterval == 0 {
+		i.yield()
+	}
+}
 
 // Valid reports whether the iterator is at a key.
 func (i *Iterator) Valid() bool { return i.err == nil && i.inner.Valid() }

@@ -19,14 +19,6 @@ import (
 // deadCopyIndex has, by volume ID, the dead generations whose removal a holder has not confirmed. It omits the volumes without any.
 type deadCopyIndex map[uint64]seqset.Set
 
-func newDeadCopyIndex(volumes map[uint64]*Volume) deadCopyIndex {
-	index := deadCopyIndex{}
-	for id, volume := range volumes {
-		index.putVolume(id, volume)
-	}
-	return index
-}
-
 // putVolume takes nil for a purged volume.
 func (x deadCopyIndex) putVolume(id uint64, volume *Volume) {
 	var unremoved seqset.Set

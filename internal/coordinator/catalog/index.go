@@ -117,7 +117,7 @@ func (s *Shard) FindFile(database Viewer, fileID *crypt.FileID) (file LiveFile, 
 
 func (s *Shard) getLiveFile(volumeID, generation uint64, sealedSize int64) LiveFile {
 	s.mutex.RLock()
-	volume, meta := s.volumes[volumeID], s.meta
+	volume, meta := s.volumes.getVolume(volumeID), s.meta
 	s.mutex.RUnlock()
 	if volume == nil || !volume.Live.Contains(generation) {
 		return LiveFile{}
@@ -137,10 +137,10 @@ func (x *FileIndex) putEntry(fileID []byte, volumeID, generation uint64, sealedS
 	}
 }
 
-// Fill adds the shard's committed files, until the budget is used or ctx ends. Find adds those committed later.
-func (x *FileIndex) Fill(ctx context.Context) error {
+// Fill adds the shard's committed files from database, until the budget is used or ctx ends. Find adds those committed later.
+func (x *FileIndex) Fill(ctx context.Context, database Viewer) error {
 	for start := makeKey(prefixFile); start != nil && x.budget.Load() > 0 && ctx.Err() == nil; {
-		err := x.database.View(func(reader pebble.Reader) (err error) {
+		err := database.View(func(reader pebble.Reader) (err error) {
 			start, err = x.fillPage(reader, start)
 			return err
 		})

@@ -36,7 +36,7 @@ func TestIndexAgreesWithRecords(t *testing.T) {
 			},
 			"upload": func(t *rapid.T) { shard.upload(drawID(t), rapid.Uint64Range(1, 2).Draw(t, "volume"), "") },
 			"delete": func(t *rapid.T) { shard.execute(&catalogpb.RemoveReference{FileId: drawID(t)}) },
-			"fill":   func(t *rapid.T) { requireSuccess(t, index.Fill(t.Context())) },
+			"fill":   func(t *rapid.T) { requireSuccess(t, index.Fill(t.Context(), index.database)) },
 			"sweep":  func(t *rapid.T) { requireSuccess(t, index.RemoveDeleted()) },
 			"find": func(t *rapid.T) {
 				id := crypt.FileID(drawID(t))
@@ -88,7 +88,7 @@ func TestIndexFillsEveryPageAndFreesDeletedFiles(t *testing.T) {
 	requireSuccess(t, bulk.WriteRecords(func(key, value []byte) error { return shard.db.Set(key, value, pebble.NoSync) }))
 	requireSuccess(t, shard.Load(shard.db))
 	index, _ := newTestIndex(shard, fileCount)
-	requireSuccess(t, index.Fill(t.Context()))
+	requireSuccess(t, index.Fill(t.Context(), index.database))
 	for number := range uint64(fileCount) {
 		if file := index.FindInMemory(new(makeID(number))); file.Generation != number+1 {
 			t.Fatalf("file %d is %+v in memory; expected generation %d", number, file, number+1)

@@ -6,7 +6,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -130,7 +129,7 @@ func (s *Shard) listAllReopenable(firstVolumeID uint64) map[uint64]seqset.Set {
 		return reopenable
 	}
 	s.mutex.RLock()
-	volumeIDs, purgedIDs := slices.Collect(maps.Keys(s.volumes)), s.purgedVolumes
+	volumeIDs, purgedIDs := s.volumes.listVolumeIDs(), s.purgedVolumes
 	s.mutex.RUnlock()
 	for id := range purgedIDs.All() {
 		// truncateVolumeID has dropped the highest bit of the shard's index.

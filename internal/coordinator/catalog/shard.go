@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,7 +28,7 @@ type Shard struct {
 
 	mutex         sync.RWMutex
 	meta          *catalogpb.ShardMeta
-	volumes       map[uint64]*Volume
+	volumes       volumeTable
 	purgedVolumes seqset.Set
 	volumeLog     volumeLog
 	deadCopies    deadCopyIndex
@@ -91,10 +89,11 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	if meta.CatalogVersion > wire.CurrentCatalogVersion {
 		return newCatalogVersionError(meta.CatalogVersion)
 	}
-	volumes := map[uint64]*Volume{}
+	volumes, deadCopies, liveBytes := map[uint64]storedVolume{}, deadCopyIndex{}, int64(0)
 	err := scanRecords(reader, prefixVolume, func(key []byte, record *catalogpb.VolumeRecord) error {
 		id := binary.BigEndian.Uint64(key[1:])
-		volumes[id] = decodeVolume(id, record)
+		volumes[id], liveBytes = encodeRecord(record), liveBytes+record.LiveBytes
+		deadCopies.putVolume(id, decodeVolume(id, record))
 		return nil
 	})
 	if err != nil {
@@ -106,9 +105,9 @@ func (s *Shard) Load(reader pebble.Reader) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.meta, s.volumes, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
-	s.storedBytes.reset(volumes)
-	s.volumeLog, s.deadCopies = newVolumeLog(), newDeadCopyIndex(volumes)
+	s.meta, s.volumes.byID, s.purgedVolumes, s.nextPurgedVolumes = meta, volumes, purged, purged
+	s.storedBytes.reset(liveBytes)
+	s.volumeLog, s.deadCopies = newVolumeLog(), deadCopies
 	s.renewBucketTableVersion()
 	return nil
 }
@@ -194,10 +193,8 @@ func (s *Shard) Publish() {
 	defer s.mutex.Unlock()
 	s.meta, s.nextMeta, s.batch, s.purgedVolumes = s.nextMeta, nil, nil, s.nextPurgedVolumes
 	for id, volume := range s.nextVolumes {
-		s.storedBytes.putVolume(id, s.volumes[id], volume)
-		if s.volumes[id] = volume; volume == nil {
-			delete(s.volumes, id)
-		}
+		s.storedBytes.putVolume(id, s.volumes.getVolume(id), volume)
+		s.volumes.putVolume(id, volume)
 		s.deadCopies.putVolume(id, volume)
 		if s.volumeLog.addChange(id); s.onChange != nil {
 			s.onChange(id, volume)
@@ -216,32 +213,28 @@ func (s *Shard) GetMeta() *catalogpb.ShardMeta {
 	return s.meta
 }
 
-// GetVolume returns a volume, or nil.
+// GetVolume returns a volume, or nil. During WatchVolumes, each version has one address.
 func (s *Shard) GetVolume(id uint64) *Volume {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.volumes[id]
-}
-
-// VisitVolumes calls visit, which must not call the Shard, for every volume.
-func (s *Shard) VisitVolumes(visit func(*Volume)) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, volume := range s.volumes {
-		visit(volume)
-	}
+	return s.volumes.getVolume(id)
 }
 
 // WatchVolumes returns every volume and calls onChange with each later version of one, nil once purged, until stop is called.
 // There is one watcher at a time. onChange must neither block nor call the Shard.
 func (s *Shard) WatchVolumes(onChange func(id uint64, volume *Volume)) (volumes []*Volume, stop func()) {
+	s.setWatched(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.onChange = onChange
-	return slices.Collect(maps.Values(s.volumes)), func() {
+	for id := range s.volumes.byID {
+		volumes = append(volumes, s.volumes.getVolume(id))
+	}
+	return volumes, func() {
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.onChange = nil
+		s.mutex.Unlock()
+		s.setWatched(false)
 	}
 }
 
@@ -261,7 +254,7 @@ func (t *shardTransaction) getVolume(id uint64) *Volume {
 	if volume, isChanged := t.shard.nextVolumes[id]; isChanged {
 		return volume
 	}
-	return t.shard.volumes[id]
+	return t.shard.GetVolume(id)
 }
 
 // editVolume returns a modifiable version of a volume, and creates it if it does not exist.
@@ -269,7 +262,7 @@ func (t *shardTransaction) editVolume(id uint64) *Volume {
 	volume := t.shard.nextVolumes[id]
 	if volume == nil {
 		volume = &Volume{ID: id}
-		if published := t.shard.volumes[id]; published != nil {
+		if published := t.shard.GetVolume(id); published != nil {
 			volume = published.clone()
 		}
 		t.shard.nextVolumes[id] = volume

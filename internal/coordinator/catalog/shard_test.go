@@ -255,22 +255,22 @@ func TestRandomCommandsKeepInvariants(t *testing.T) {
 		shard := openTestShard(t)
 		defer shard.close()
 		for range 80 {
-			before := maps.Clone(shard.volumes)
-			if result := shard.execute(drawCommand(t, shard)); result.Err != nil && !maps.Equal(before, shard.volumes) {
+			before := shard.listVolumes()
+			if result := shard.execute(drawCommand(t, shard)); result.Err != nil && !maps.Equal(before, shard.listVolumes()) {
 				t.Fatalf("a rejected command changed a volume: %v", result.Err)
 			}
-			for _, id := range slices.Sorted(maps.Keys(shard.volumes)) {
-				checkVolume(t, shard, shard.volumes[id])
+			for _, id := range slices.Sorted(maps.Keys(shard.volumes.byID)) {
+				checkVolume(t, shard, shard.GetVolume(id))
 			}
 		}
 		reloaded := NewShard()
 		requireSuccess(t, reloaded.Load(shard.db))
-		if !proto.Equal(reloaded.meta, shard.meta) || len(reloaded.volumes) != len(shard.volumes) {
+		if !proto.Equal(reloaded.meta, shard.meta) || len(reloaded.volumes.byID) != len(shard.volumes.byID) {
 			t.Fatalf("reloaded meta is %v, expected %v", reloaded.meta, shard.meta)
 		}
-		for id, volume := range shard.volumes {
-			if !proto.Equal(reloaded.volumes[id].encode(), volume.encode()) {
-				t.Fatalf("reloaded volume is %+v, expected %+v", reloaded.volumes[id], volume)
+		for id, volume := range shard.listVolumes() {
+			if !proto.Equal(reloaded.GetVolume(id).encode(), volume.encode()) {
+				t.Fatalf("reloaded volume is %+v, expected %+v", reloaded.GetVolume(id), volume)
 			}
 		}
 	})

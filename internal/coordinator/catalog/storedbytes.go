@@ -12,11 +12,7 @@ type storedBytes struct {
 // GetStoredBytes returns the encrypted size of the shard's files and of its uploads in progress. It takes no lock.
 func (s *Shard) GetStoredBytes() int64 { return s.storedBytes.total.Load() }
 
-func (b *storedBytes) reset(volumes map[uint64]*Volume) {
-	var total int64
-	for _, volume := range volumes {
-		total += volume.LiveBytes
-	}
+func (b *storedBytes) reset(total int64) {
 	b.pending = nil
 	b.total.Store(total)
 }

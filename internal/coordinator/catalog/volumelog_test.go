@@ -26,7 +26,7 @@ func TestChangedVolumesFollowChangesBetweenPages(t *testing.T) {
 					s.volumeLog.addChange(0)
 				}
 			case 2, 3, 4, 5, 6:
-				s.upload(fileID, 1+random.Uint64N(uint64(len(s.volumes))+1), "")
+				s.upload(fileID, 1+random.Uint64N(uint64(len(s.volumes.byID))+1), "")
 			case 7, 8, 9:
 				s.execute(&catalogpb.RemoveReference{FileId: fileID})
 			}
@@ -41,7 +41,7 @@ func TestChangedVolumesFollowChangesBetweenPages(t *testing.T) {
 				continue
 			}
 			completeCount++
-			if !maps.EqualFunc(listed, s.volumes, func(live seqset.Set, volume *Volume) bool { return live == volume.Live }) || page.DeleteCount != s.GetMeta().DeleteCount {
+			if !maps.EqualFunc(listed, s.listVolumes(), func(live seqset.Set, volume *Volume) bool { return live == volume.Live }) || page.DeleteCount != s.GetMeta().DeleteCount {
 				t.Fatalf("seed %d: the pages have volumes %v and %d deletes; expected the shard's state", seed, listed, page.DeleteCount)
 			}
 		}

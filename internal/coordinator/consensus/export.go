@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -129,7 +130,7 @@ func (g *Group) runExport(ctx context.Context, exportID uint64, iterator *pebble
 		delete(g.exports.byID, exportID)
 	}()
 	for sequence, isLast := uint64(0), false; !isLast; sequence++ {
-		records, err := readSnapshotPayload(iterator, flowcontrol.MaxTurnBytes)
+		records, err := g.host.readSnapshotPayload(background.Backup, iterator, flowcontrol.MaxTurnBytes)
 		isLast = err != nil || !iterator.Valid()
 		select {
 		case export.results <- exportResult{Chunk{sequence, isLast, records}, err}:

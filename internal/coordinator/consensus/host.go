@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -58,6 +59,8 @@ type Config struct {
 	Logger             *slog.Logger
 	// CacheBytes is the size of the block cache that all replicas share, without their memory tables. The default is an eighth of the memory.
 	CacheBytes int64
+	// Background, which may be nil, runs the reads and writes of snapshots and exports.
+	Background *background.Class
 	// TrustDisk lets the replicas found on disk cold-start without the log stores. If the disks are old, commands are lost.
 	TrustDisk bool
 	// NewStateMachine is called each time that a replica is opened or created.

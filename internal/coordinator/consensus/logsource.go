@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
 	"github.com/selwyn-commons/holdfast/internal/logstore/replicator"
@@ -95,18 +96,19 @@ func (s logSource) OpenSnapshot() (replicator.SnapshotReader, error) {
 	if err != nil {
 		return nil, errors.Join(err, iterator.Close())
 	}
-	return snapshotReader{iterator, &logstorepb.Snapshot{Position: state.Entry, Configuration: state.Membership, Metadata: metadata}}, nil
+	return snapshotReader{iterator, s.group.host, &logstorepb.Snapshot{Position: state.Entry, Configuration: state.Membership, Metadata: metadata}}, nil
 }
 
 // snapshotReader implements replicator.SnapshotReader.
 type snapshotReader struct {
 	*pebbleutil.Iterator
+	host     *Host
 	snapshot *logstorepb.Snapshot
 }
 
 func (r snapshotReader) Describe() *logstorepb.Snapshot { return r.snapshot }
 
 func (r snapshotReader) ReadChunk(maxBytes int) (payload []byte, hasMore bool, err error) {
-	payload, err = readSnapshotPayload(r.Iterator, maxBytes)
+	payload, err = r.host.readSnapshotPayload(background.CatchUp, r.Iterator, maxBytes)
 	return payload, r.Valid(), err
 }

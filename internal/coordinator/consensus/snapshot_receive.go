@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/recovery"
@@ -148,7 +149,7 @@ func (g *Group) receiveSnapshotChunk(ctx context.Context, chunk *consensuspb.Sna
 		return link.Errorf(link.CodeAborted, "chunk %d of snapshot transfer %x is not the expected chunk", chunk.Sequence, chunk.TransferId)
 	}
 	staged.nextSequence, staged.updatedAt = chunk.Sequence+1, time.Now()
-	err := DecodeRecords(payload, staged.addRecord)
+	err := g.host.stageRecords(staged, payload)
 	if err == nil && !chunk.IsLast {
 		return nil
 	}
@@ -159,6 +160,19 @@ func (g *Group) receiveSnapshotChunk(ctx context.Context, chunk *consensuspb.Sna
 		err = g.callInLoop(ctx, func(r *replica) error { return r.offerSnapshot(staged, chunk.Sender, chunk.Term) })
 	}
 	return errors.Join(err, g.clearStaging())
+}
+
+func (h *Host) stageRecords(staged *stagedSnapshot, payload []byte) (err error) {
+	h.config.Background.Run(background.CatchUp, func(turn *background.Turn) {
+		count := 0
+		err = DecodeRecords(payload, func(key, value []byte) error {
+			if count++; count%recordsPerYield == 0 {
+				turn.Yield()
+			}
+			return staged.addRecord(key, value)
+		})
+	})
+	return err
 }
 
 // beginStaging requires receiver.mutex.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus/consensuspb"
@@ -85,7 +86,7 @@ func (g *Group) sendSnapshot(address string, term uint64) (err error) {
 			return err
 		},
 		ReadChunk: func(maxBytes int) ([]byte, bool, error) {
-			return snapshotReader{Iterator: iterator}.ReadChunk(maxBytes)
+			return snapshotReader{Iterator: iterator, host: g.host}.ReadChunk(maxBytes)
 		},
 		SendChunk: func(ctx context.Context, payload []byte, isLast bool) error {
 			chunk.IsLast = isLast
@@ -97,15 +98,27 @@ func (g *Group) sendSnapshot(address string, term uint64) (err error) {
 	})
 }
 
+// recordsPerYield spaces the readings of the clock.
+const recordsPerYield = 256
+
 // readSnapshotPayload encodes keys and values from the iterator's position until the payload has maxBytes.
-func readSnapshotPayload(iterator *pebbleutil.Iterator, maxBytes int) ([]byte, error) {
-	payload := make([]byte, 0, maxBytes+maxBytes/16)
-	for ; iterator.Valid() && len(payload) < maxBytes; iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err != nil {
-			return nil, err
+func (h *Host) readSnapshotPayload(kind background.Kind, iterator *pebbleutil.Iterator, maxBytes int) (payload []byte, err error) {
+	h.config.Background.Run(kind, func(turn *background.Turn) {
+		payload = make([]byte, 0, maxBytes+maxBytes/16)
+		for count := 1; iterator.Valid() && len(payload) < maxBytes; iterator.Next() {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err != nil {
+				return
+			}
+			payload = protowire.AppendBytes(protowire.AppendBytes(payload, iterator.Key()), value)
+			if count++; count%recordsPerYield == 0 {
+				turn.Yield()
+			}
 		}
-		payload = protowire.AppendBytes(protowire.AppendBytes(payload, iterator.Key()), value)
+		err = iterator.Error()
+	})
+	if err != nil {
+		return nil, err
 	}
-	return payload, iterator.Error()
+	return payload, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
@@ -52,12 +53,21 @@ func (c *checkService) CheckShard(ctx context.Context, request *wire.CheckShardR
 	if len(volumeIDs) > pageSize {
 		response.NextVolumeId, volumeIDs = volumeIDs[pageSize], volumeIDs[:pageSize]
 	}
-	for _, volumeID := range volumeIDs {
-		if volume := c.Shard.GetVolume(volumeID); volume != nil {
-			if err := c.checkVolume(ctx, volume, request, response); err != nil {
-				return nil, err
+	class := c.Background
+	if request.Verify {
+		// A verification spends its time waiting for peers.
+		class = nil
+	}
+	class.Run(background.Check, func(turn *background.Turn) {
+		for _, volumeID := range volumeIDs {
+			if volume := c.Shard.GetVolume(volumeID); volume != nil && err == nil {
+				err = c.checkVolume(ctx, volume, request, response)
+				turn.Yield()
 			}
 		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	holderCount := 0
 	for _, finding := range response.Findings {
@@ -120,7 +130,7 @@ func (c *checkService) ScanReferences(ctx context.Context, request *wire.ScanRef
 	if err := c.Group.ConfirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	err = c.Group.View(func(reader pebble.Reader) (err error) {
+	err = c.GetBackgroundGroup(background.Check).View(func(reader pebble.Reader) (err error) {
 		page, err = catalog.ScanReferences(reader, request)
 		return err
 	})
@@ -155,22 +165,25 @@ func (c *checkService) CountDependentFiles(ctx context.Context, request *wire.De
 	slices.Sort(request.PeerIds)
 	slices.Sort(request.RevokedPeerIds)
 	response := &wire.DependentFilesResponse{}
-	for _, volumeID := range volumeIDs {
-		volume := c.getVolume(volumeID)
-		var held, reachableElsewhere seqset.Set
-		for _, holder := range volume.Holders {
-			_, isSelected := slices.BinarySearch(request.PeerIds, holder.PeerID)
-			_, isRevoked := slices.BinarySearch(request.RevokedPeerIds, holder.PeerID)
-			switch {
-			case isRevoked:
-			case isSelected:
-				held = held.Union(volume.ListCopies(&holder))
-			case c.getClass(&holder).includes(classReachable):
-				reachableElsewhere = reachableElsewhere.Union(volume.ListCopies(&holder))
+	c.Background.Run(background.Check, func(turn *background.Turn) {
+		for _, volumeID := range volumeIDs {
+			turn.Yield()
+			volume := c.getVolume(volumeID)
+			var held, reachableElsewhere seqset.Set
+			for _, holder := range volume.Holders {
+				_, isSelected := slices.BinarySearch(request.PeerIds, holder.PeerID)
+				_, isRevoked := slices.BinarySearch(request.RevokedPeerIds, holder.PeerID)
+				switch {
+				case isRevoked:
+				case isSelected:
+					held = held.Union(volume.ListCopies(&holder))
+				case c.getClass(&holder).includes(classReachable):
+					reachableElsewhere = reachableElsewhere.Union(volume.ListCopies(&holder))
+				}
 			}
+			response.FileCount += held.Subtract(reachableElsewhere).Count()
 		}
-		response.FileCount += held.Subtract(reachableElsewhere).Count()
-	}
+	})
 	// No other copy of a forgotten file is on record. This leader's inventories show such copies before holdfast recover does.
 	listedCounts := c.history.countUnrecordedCopies()
 	for _, peerID := range request.PeerIds {
@@ -180,7 +193,7 @@ func (c *checkService) CountDependentFiles(ctx context.Context, request *wire.De
 }
 
 func (c *checkService) listVolumePage(firstVolumeID uint64, limit int) (volumeIDs []uint64, err error) {
-	err = c.Group.View(func(reader pebble.Reader) (err error) {
+	err = c.GetBackgroundGroup(background.Check).View(func(reader pebble.Reader) (err error) {
 		volumeIDs, err = catalog.ListVolumeIDs(reader, firstVolumeID, limit)
 		return err
 	})

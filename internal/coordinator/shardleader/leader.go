@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
@@ -54,6 +55,8 @@ type Config struct {
 	Network   Network
 	Settings  *wire.Settings
 	Logger    *slog.Logger
+	// Background, which may be nil, is shared by the coordinator's leaders.
+	Background *background.Class
 	// ReleaseReferences, if not nil, has the shard's released references removed from their files. It may fail silently.
 	ReleaseReferences func(ctx context.Context)
 	// AdvanceTakedown, if not nil, has a gateway take the next steps of a file's takedown. It may fail silently.

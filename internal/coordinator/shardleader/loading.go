@@ -3,7 +3,6 @@ package shardleader
 import (
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 )
 
@@ -37,11 +36,9 @@ func (m *maintenance) listHoldersWithoutRow() (peerIDs []uint64) {
 			hasRow[table.Peers[index].ID] = true
 		}
 	})
-	m.Shard.VisitVolumes(func(volume *catalog.Volume) {
-		for index := range volume.Holders {
-			if peerID := volume.Holders[index].PeerID; !hasRow[peerID] {
-				hasRow[peerID], peerIDs = true, append(peerIDs, peerID)
-			}
+	m.Shard.VisitHolders(func(peerID uint64) {
+		if !hasRow[peerID] {
+			hasRow[peerID], peerIDs = true, append(peerIDs, peerID)
 		}
 	})
 	return peerIDs

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
@@ -103,7 +104,7 @@ func (m *maintenance) run(ctx context.Context) {
 			isTicking = false
 			m.applyChanges()
 			m.startInventories(ctx)
-			m.startVolumeTasks(ctx)
+			m.Background.Run(background.Planning, func(*background.Turn) { m.startVolumeTasks(ctx) })
 		case <-sweepTimer.C:
 			sweepTimer.Reset(syncutil.GetTimeToTick(sweepInterval))
 			m.applyChanges()
@@ -147,19 +148,21 @@ func (m *maintenance) applyChanges() {
 	})
 	m.markDueVolumes()
 	for len(m.index.dirty) > 0 {
-		m.placer.plan(func(table *peertable.Table) {
-			count := 0
-			for state := range m.index.dirty {
-				m.assessVolume(table.Population, state)
-				delete(m.index.dirty, state)
-				if count++; count == assessBatchSize {
-					return
-				}
-			}
-		})
+		m.Background.Run(background.Planning, func(*background.Turn) { m.placer.plan(m.assessBatch) })
 	}
 	m.placer.sealedBytes.Store(m.totals.sealedBytes)
 	m.status.Store(m.totals.summarize(m.Settings.GetCopyLimit(), m.runner.taskCounts[taskRepair]+m.runner.taskCounts[taskCompletion]))
+}
+
+func (m *maintenance) assessBatch(table *peertable.Table) {
+	count := 0
+	for state := range m.index.dirty {
+		m.assessVolume(table.Population, state)
+		delete(m.index.dirty, state)
+		if count++; count == assessBatchSize {
+			return
+		}
+	}
 }
 
 // assessVolume recounts a volume's copies, and notes whether it needs work. The planner must be locked.

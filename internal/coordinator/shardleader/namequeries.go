@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/base/background"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -19,12 +20,12 @@ func (n *nameService) SearchObjects(ctx context.Context, request *wire.SearchObj
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return readCurrentState(ctx, n.Group, request, catalog.SearchObjects)
+	return readCurrentState(ctx, n.GetBackgroundGroup(background.Search), request, catalog.SearchObjects)
 }
 
 // ReadFeed examines the next changes linearizably.
 func (n *nameService) ReadFeed(ctx context.Context, request *wire.ReadFeedRequest) (*wire.ReadFeedResponse, error) {
-	return readCurrentState(ctx, n.Group, request, catalog.ReadFeed)
+	return readCurrentState(ctx, n.GetBackgroundGroup(background.Search), request, catalog.ReadFeed)
 }
 
 // InspectDelete reads what a delete by hash would find, linearizably.
