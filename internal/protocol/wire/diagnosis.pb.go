@@ -280,8 +280,10 @@ type DamagedCopiesResponse struct {
 	FencingToken int64 `protobuf:"fixed64,2,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// Confirms revokes_fencing_tokens, which a peer of the first four releases ignores.
 	HasRevokedFencingTokens bool `protobuf:"varint,3,opt,name=has_revoked_fencing_tokens,json=hasRevokedFencingTokens,proto3" json:"has_revoked_fencing_tokens,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// A value for AppendRequest.boot_id that also ends with the peer's next outage. It is 0 from the first five releases.
+	ContactId     uint64 `protobuf:"fixed64,4,opt,name=contact_id,json=contactId,proto3" json:"contact_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DamagedCopiesResponse) Reset() {
@@ -335,6 +337,13 @@ func (x *DamagedCopiesResponse) GetHasRevokedFencingTokens() bool {
 	return false
 }
 
+func (x *DamagedCopiesResponse) GetContactId() uint64 {
+	if x != nil {
+		return x.ContactId
+	}
+	return 0
+}
+
 var File_wire_diagnosis_proto protoreflect.FileDescriptor
 
 const file_wire_diagnosis_proto_rawDesc = "" +
@@ -353,11 +362,13 @@ const file_wire_diagnosis_proto_rawDesc = "" +
 	"file_count\x18\x01 \x01(\x03R\tfileCount\"i\n" +
 	"\x14DamagedCopiesRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x124\n" +
-	"\x16revokes_fencing_tokens\x18\x02 \x01(\bR\x14revokesFencingTokens\"\x9b\x01\n" +
+	"\x16revokes_fencing_tokens\x18\x02 \x01(\bR\x14revokesFencingTokens\"\xba\x01\n" +
 	"\x15DamagedCopiesResponse\x12 \n" +
 	"\vgenerations\x18\x01 \x01(\fR\vgenerations\x12#\n" +
 	"\rfencing_token\x18\x02 \x01(\x10R\ffencingToken\x12;\n" +
-	"\x1ahas_revoked_fencing_tokens\x18\x03 \x01(\bR\x17hasRevokedFencingTokensB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
+	"\x1ahas_revoked_fencing_tokens\x18\x03 \x01(\bR\x17hasRevokedFencingTokens\x12\x1d\n" +
+	"\n" +
+	"contact_id\x18\x04 \x01(\x06R\tcontactIdB;Z9github.com/selwyn-commons/holdfast/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_diagnosis_proto_rawDescOnce sync.Once

@@ -936,7 +936,7 @@ type AppendRequest struct {
 	Staged bool `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
 	// The peer refuses the file as full if less than this share of its space would stay free. The first four releases ignore it.
 	KeptFreeShare float64 `protobuf:"fixed64,8,opt,name=kept_free_share,json=keptFreeShare,proto3" json:"kept_free_share,omitempty"`
-	// Unless it is 0, only the process with this HelloRequest.boot_id accepts the request. The first four releases ignore it.
+	// Unless it is 0, it must be the peer's HelloRequest.boot_id or current DamagedCopiesResponse.contact_id. The first four releases ignore it.
 	BootId uint64 `protobuf:"fixed64,9,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// If set, the response that completes the file has its proof.
 	Challenge *Challenge `protobuf:"bytes,400,opt,name=challenge,proto3" json:"challenge,omitempty"`
