@@ -48,13 +48,18 @@ func (p *Population) getTotalSpace(index PeerIndex) int64 {
 	return min(p.profiles[index].capacityBytes, unlimitedSpace)
 }
 
+// SetWithdrawn sets whether a peer's copies are to be replaced, as when it leaves or fails audits. Its space then adds no capacity.
+func (p *Population) SetWithdrawn(index PeerIndex, isWithdrawn bool) {
+	p.peers[index].isWithdrawn = isWithdrawn
+}
+
 // UpdateCapacity derives the capacity from the peers' space and availability. It sorts all peers, and needs exclusive access.
 // An absent peer counts for as long as repair counts on its copies.
 func (p *Population) UpdateCapacity() {
 	var members []PeerIndex
 	var spaces []int64
 	for index := range PeerIndex(len(p.peers)) {
-		if p.peers[index].hasBeenOnline && !p.mayBeLost(index) {
+		if peer := &p.peers[index]; peer.hasBeenOnline && !peer.isWithdrawn && !p.mayBeLost(index) {
 			members, spaces = append(members, index), append(spaces, p.getTotalSpace(index))
 		}
 	}

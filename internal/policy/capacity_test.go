@@ -104,3 +104,12 @@ func BenchmarkUpdateCapacity(b *testing.B) {
 		population.UpdateCapacity()
 	}
 }
+
+func TestCapacityOmitsWithdrawnPeers(t *testing.T) {
+	population := newPopulationWithSpace(repeatSpace(100, 100)...)
+	expected := 0.99 * getLimitGigabytes(population)
+	population.SetWithdrawn(0, true)
+	if actual := getLimitGigabytes(population); math.Abs(actual-expected) > 0.01 {
+		t.Errorf("the limit is %v GB; expected %v", actual, expected)
+	}
+}

@@ -104,6 +104,7 @@ type peerRecord struct {
 	candidateIndex   int32
 	isAccepting      bool
 	hasBeenOnline    bool
+	isWithdrawn      bool
 }
 
 // NewPopulation returns an empty Population. The settings must have passed Validate.

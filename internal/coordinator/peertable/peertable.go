@@ -334,6 +334,7 @@ func (r *PeerTable) refresh(peerID uint64, mayHaveVisited bool) {
 		peer.BootID, peer.ConnectionID = report.GetBootId(), report.GetConnectionId()
 		peer.InventoryVersion, peer.Releasing = report.GetHealth().GetInventoryVersion(), report.GetHealth().GetReleasing()
 		r.table.Population.SetAccepting(peer.Index, peer.Accepting)
+		r.table.Population.SetWithdrawn(peer.Index, peer.Distrusted || report.GetSpec().GetIsLeaving())
 		if freeBytes, isKnown := report.GetHealth().ComputeFreeBytes(report.GetSpec()); isKnown {
 			r.table.Population.SetSpace(peer.Index, report.GetHealth().GetUsedBytes(), freeBytes)
 		}
