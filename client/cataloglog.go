@@ -31,6 +31,8 @@ type CatalogLog struct {
 	// Problems explains a state other than LogHealthy. Limits says which failures would stop the catalog. Both are for people to read.
 	Problems []string `json:"problems"`
 	Limits   []string `json:"limits"`
+	// FaultTolerance is nil from a gateway of the first five releases.
+	FaultTolerance *FaultTolerance `json:"fault_tolerance,omitempty"`
 }
 
 // IsStopped reports whether any group answers no requests.

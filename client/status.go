@@ -40,6 +40,8 @@ type Status struct {
 	// OutdatedPeers has the names of at most 100 of them.
 	OutdatedPeerCount int64    `json:"outdated_peer_count"`
 	OutdatedPeers     []string `json:"outdated_peers,omitempty"`
+	// UnavailableShardCount counts the shards that did not answer GetPartialStatus, and that the other fields omit.
+	UnavailableShardCount int64 `json:"unavailable_shard_count,omitempty"`
 }
 
 // CopyList is the body of GET /v1/files/{sha256}/copies.
@@ -68,6 +70,13 @@ type Copy struct {
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	var status Status
 	err := c.getJSON(ctx, "/v1/status", &status)
+	return status, err
+}
+
+// GetPartialStatus is GetStatus, but succeeds as long as one shard answers.
+func (c *Client) GetPartialStatus(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.getJSON(ctx, "/v1/status?partial=true", &status)
 	return status, err
 }
 

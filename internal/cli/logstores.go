@@ -158,7 +158,7 @@ func formatCatalogLog(log client.CatalogLog) string {
 	for _, limit := range log.Limits {
 		fmt.Fprintf(&text, "Limit:    %s\n", limit)
 	}
-	return text.String()
+	return text.String() + formatFaultTolerance(log.FaultTolerance)
 }
 
 // retireGatewayStore moves the groups of a removed gateway now, and not after selection.ReplacementTimeout.

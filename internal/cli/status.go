@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,10 @@ func newStatusCommand() *cobra.Command {
 // printClusterStatus asks for the log and the reads first, because they need no quorum, and the log says why the rest may be unavailable.
 func printClusterStatus(ctx context.Context, command *cobra.Command, cluster *client.Client) error {
 	var result struct {
-		client.Status
+		*client.Status
+		// Code and Message are those of the error while shards are unavailable.
+		Code       string             `json:"code,omitempty"`
+		Message    string             `json:"message,omitempty"`
 		CatalogLog *client.CatalogLog `json:"catalog_log,omitempty"`
 		Reads      *client.ReadCounts `json:"reads,omitempty"`
 	}
@@ -50,13 +54,18 @@ func printClusterStatus(ctx context.Context, command *cobra.Command, cluster *cl
 	} else if !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	if log.IsStopped() {
-		command.PrintErr(readText + logText)
+	var statusText string
+	status, err := cluster.GetPartialStatus(ctx)
+	if err == nil {
+		result.Status, statusText = &status, formatStatus(status)
 	}
-	if result.Status, err = cluster.GetStatus(ctx); err != nil {
-		return err
+	if count := status.UnavailableShardCount; count > 0 {
+		err = cliutil.WithExitCode(cliutil.ExitUnavailable, fmt.Errorf("%d shards are unavailable, so the counts of files and copies are incomplete", count))
 	}
-	return cliutil.PrintResult(command, result, formatStatus(result.Status)+readText+logText)
+	if err != nil {
+		result.Code, result.Message = cliutil.GetExitCode(err).String(), err.Error()
+	}
+	return cmp.Or(cliutil.PrintResult(command, result, statusText+readText+logText), err)
 }
 
 func formatReadCounts(reads client.ReadCounts) string {
@@ -84,6 +93,10 @@ func formatStatus(status client.Status) string {
 		uploads = fmt.Sprintf("refused: %d churn groups have an online peer with free space; %d are needed", status.ChurnGroupsAccepting, wire.AcknowledgementGroups)
 	}
 	var text strings.Builder
+	if count := status.UnavailableShardCount; count > 0 {
+		uploads = "refused for the unavailable shards; for the others " + uploads
+		fmt.Fprintf(&text, "Shards:   %d are unavailable; the counts below omit their files\n", count)
+	}
 	fmt.Fprintf(&text, "Peers:    %d of %d online, in %d churn groups\n", status.PeersOnline, status.PeersKnown, status.ChurnGroupsOnline)
 	if status.OutdatedPeerCount > 0 {
 		fmt.Fprintf(&text, "Outdated: %d peers get no copies and cannot leave until they are upgraded: %q\n", status.OutdatedPeerCount, status.OutdatedPeers)

@@ -163,18 +163,23 @@ func (c *coordinator) getLogStatus(context.Context, *logstorepb.StatusRequest) (
 	response := &logstorepb.StatusResponse{
 		Announcements: c.logStores.ListAnnouncements(time.Now()), GroupCount: uint32(len(root.Directory.GetGroups())),
 		CoordinatorAddresses: root.Directory.GetCoordinatorAddresses(), IsTrial: root.Directory.GetSettings().GetIsTrial(),
+		ServerSites: root.Directory.GetServerSites(), GatewayAddresses: root.Directory.GetGatewayAddresses(), IsStarting: c.getPeerTable() == nil,
 	}
 	for _, group := range c.host.ListGroups() {
-		response.Replicas = append(response.Replicas, c.describeLog(group))
+		response.Replicas = append(response.Replicas, c.describeLog(group, root.Directory))
 	}
 	return response, nil
 }
 
-func (c *coordinator) describeLog(group *consensus.Group) *logstorepb.ReplicaStatus {
+func (c *coordinator) describeLog(group *consensus.Group, directory *wire.Directory) *logstorepb.ReplicaStatus {
 	status := c.getGroupStatus(group)
 	replica := &logstorepb.ReplicaStatus{
 		GroupId: group.ID(), IsLeader: status.Leader == c.config.AdvertiseAddress, Term: status.Term, AppliedIndex: status.AppliedIndex,
 		Voters: status.Voters, WaitReason: status.WaitReason, HaltReason: status.HaltReason, IsChanging: len(status.OldStores) > 0,
+		IsBehind: !status.HasState || status.Recovering || status.Leader == "" || status.AppliedIndex < status.RequiredIndex || group.GetStorageFault() != nil,
+	}
+	if groups := directory.GetGroups(); int(group.ID()) < len(groups) {
+		replica.IsMoving = !slices.Equal(slices.Sorted(slices.Values(status.Voters)), slices.Sorted(slices.Values(groups[group.ID()].Voters)))
 	}
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.Stores, status.OldStores)))) {
 		progress := status.StoreProgress[address]

@@ -37,7 +37,8 @@ type statusResult struct {
 	startTime time.Time
 }
 
-// GetShardStatuses returns the status of every shard, by index, as of some time during the call.
+// GetShardStatuses returns the status of every shard, by index, as of some time during the call. If some shards do not
+// answer, it returns an error together with the statuses, of which theirs are nil.
 func (g *Gateway) GetShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error) {
 	return g.fetchShardStatuses(ctx, &wire.ShardStatusesRequest{})
 }
@@ -100,7 +101,7 @@ func (g *Gateway) readShardStatuses(ctx context.Context) ([]*wire.ShardStatus, e
 		return nil, err
 	}
 	statuses := make([]*wire.ShardStatus, len(shards))
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	for index, shard := range shards {
 		group.Go(func() (err error) {
 			statuses[index], err = shardclient.Call(ctx, shard, wire.GetShardStatus, &wire.ShardRequest{Shard: shard.Index})
@@ -108,7 +109,7 @@ func (g *Gateway) readShardStatuses(ctx context.Context) ([]*wire.ShardStatus, e
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return statuses, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return statuses, nil
 }

@@ -16,7 +16,7 @@ func (d *Dashboard) loadCatalogLog(ctx context.Context, _ client.CatalogLog) (cl
 	if directory == nil {
 		return client.CatalogLog{}, errNoDirectory
 	}
-	return logstatus.CollectViews(ctx, d.config.GetCoordinator, directory.CoordinatorAddresses).Summarize(), nil
+	return logstatus.CollectViews(ctx, d.config.GetCoordinator, directory.CoordinatorAddresses).SummarizeWithTolerance(), nil
 }
 
 func (d *Dashboard) getCatalogLog(request *http.Request) (any, error) {

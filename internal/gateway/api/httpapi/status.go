@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/client"
@@ -12,14 +13,21 @@ import (
 const statusTimeout = 5 * time.Second
 
 func (h *Handler) serveStatus(current exchange) (int, error) {
-	ctx, cancel := context.WithTimeout(current.ctx, statusTimeout)
-	defer cancel()
-	shards, err := h.config.Backend.GetShardStatuses(ctx)
+	current.query = current.request.URL.Query() // The route ignores other parameters.
+	allowsPartial, err := current.parseBoolean("partial", false)
 	if err != nil {
 		return 0, err
 	}
-	status := summarizeShards(shards)
-	if h.config.DescribeCapacity != nil {
+	ctx, cancel := context.WithTimeout(current.ctx, statusTimeout)
+	defer cancel()
+	shards, err := h.config.Backend.GetShardStatuses(ctx)
+	available := slices.DeleteFunc(slices.Clone(shards), func(shard *wire.ShardStatus) bool { return shard == nil })
+	if err != nil && (!allowsPartial || len(available) == 0) {
+		return 0, err
+	}
+	status := summarizeShards(available)
+	status.UnavailableShardCount = int64(len(shards) - len(available))
+	if h.config.DescribeCapacity != nil && err == nil {
 		status.Capacity = h.config.DescribeCapacity(wire.SumShardStatuses(shards))
 	}
 	return h.writeJSON(current, http.StatusOK, status), nil
