@@ -15,8 +15,8 @@ const (
 	// A file needs the number of copies with which as many random peers are all offline for copyOfflineShare of the time.
 	// Placement and repair do about 20 times better than random peers.
 	copyOfflineShare = 2.2e-4
-	// Only the availability of a peer with capacityHistoryHours of history counts, so a short one never lowers the capacity.
-	capacityHistoryHours = 72
+	// Only the availability of a peer with establishedHours of history counts, so a short one never lowers the capacity.
+	establishedHours = 72
 )
 
 // Capacity is how much the peers can store safely. All sizes are those of the files, without their copies. It is immutable.
@@ -59,7 +59,9 @@ func (p *Population) UpdateCapacity() {
 	var members []PeerIndex
 	var spaces []int64
 	for index := range PeerIndex(len(p.peers)) {
-		if peer := &p.peers[index]; peer.hasBeenOnline && !peer.isWithdrawn && !p.mayBeLost(index) {
+		// A holder that only the catalog names, as after a restore, has an unknown space, and must not cause a refusal.
+		isUnknownHolder := p.statuses[index].presence == Offline && p.getTotalSpace(index) == unlimitedSpace
+		if peer := &p.peers[index]; (peer.hasBeenOnline || isUnknownHolder) && !peer.isWithdrawn && !p.mayBeLost(index) {
 			members, spaces = append(members, index), append(spaces, p.getTotalSpace(index))
 		}
 	}
@@ -98,7 +100,7 @@ func computeUploadSpace(spaceBytes int64) int64 {
 func (p *Population) estimateCopyCount(members []PeerIndex, maxSpace int64) float64 {
 	var offlineSpace, totalSpace float64
 	for _, index := range members {
-		if history := &p.peers[index].history; p.peers[index].forecast.observedHours >= capacityHistoryHours {
+		if history := &p.peers[index].history; p.peers[index].forecast.observedHours >= establishedHours {
 			space := float64(min(p.getTotalSpace(index), maxSpace))
 			totalSpace += space
 			offlineSpace += space * max(1-float64(history.onlineHours.sum()/history.observedHours.sum()), 0)

@@ -113,3 +113,17 @@ func TestCapacityOmitsWithdrawnPeers(t *testing.T) {
 		t.Errorf("the limit is %v GB; expected %v", actual, expected)
 	}
 }
+
+func TestHoldersWithoutHistoryLiftLimitForOneDay(t *testing.T) {
+	population := newPopulationWithSpace(repeatSpace(20, 100)...)
+	expected := getLimitGigabytes(population)
+	for range 100 {
+		population.Observe(population.AddPeer(PeerSpec{}), Offline, 0)
+	}
+	if population.UpdateCapacity(); population.GetCapacity().LimitBytes != math.MaxInt64 {
+		t.Errorf("the limit is %d bytes; expected none", population.GetCapacity().LimitBytes)
+	}
+	if population.Advance(day); getLimitGigabytes(population) != expected {
+		t.Errorf("the limit is %v GB after a day; expected %v", getLimitGigabytes(population), expected)
+	}
+}

@@ -131,7 +131,7 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 		}
 		transfer := Transfer{
 			VolumeID: volume.ID, Source: source, Destination: destination, Bytes: volume.Bytes, Urgency: repair.urgency,
-			IsReserveExpired: repair.isReserveExpired, ExtraDestinations: p.selectExtraDestinations(volume, repair, destination),
+			IsReserveExpired: repair.isReserveExpired, ExtraDestinations: p.selectExtraDestinations(volume, destination),
 		}
 		transfers = append(transfers, transfer)
 		p.adjustBudgets(transfer, 1)
@@ -194,7 +194,8 @@ func (p *Planner) assessHolders(volume *Volume, slotCount int) (repair pendingRe
 	}
 	if arrivingCount, _ := population.countStates(volume.UndeliveredHolders); reachableCount+arrivingCount >= settings.GetUrgentFloor() {
 		relativeLoss := population.estimateRelativeLoss(volume)
-		if repair.risk = float32(-1 / relativeLoss); relativeLoss >= maxRelativeLoss {
+		if repair.risk = float32(-1 / relativeLoss); relativeLoss >= maxRelativeLoss &&
+			!population.shouldWaitForExtra(volume, reachableCount+arrivingCount, slotCount, relativeLoss) {
 			return repair, true
 		}
 		p.postponeVolume(volume, durabilityWait)

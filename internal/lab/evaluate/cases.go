@@ -13,6 +13,10 @@ const (
 	habitChangeShare, habitChangeDay = 0.3, 28
 	// departureShare of the peers leave permanently, departureLeadDays before the run ends.
 	departureShare, departureLeadDays = 0.3, 7
+	// absenceShare of the peers are away for absenceHours, from absenceLeadDays before the run ends.
+	absenceShare, absenceHours, absenceLeadDays = 0.6, 48, 3.5
+	// peakGrowthBytes is one member's daily part of 10,000 uploads a minute.
+	peakGrowthBytes = 720e6
 	// The last quarter has outageCount outages, which start at evenly spaced times of the day.
 	outageCount = 4
 	// firstOutageDay is during the warm-up, and late enough for the policy to recognize an outage.
@@ -54,6 +58,7 @@ type scenario struct {
 	// rooflineIntervalHours is coprime to 24 and 7, so that the samples cover all hours and weekdays.
 	rooflineIntervalHours int
 	habitChangeShare      float64
+	growthBytesPerPeerDay int64
 	// reportsLastQuarter selects the steady state instead of the whole run.
 	reportsLastQuarter bool
 }
@@ -62,6 +67,7 @@ type scenario struct {
 var scenarios = []choice[scenario]{
 	{"60-days", scenario{days: 60, peerCount: 4000, rooflineIntervalHours: 43}},
 	{"habit-change", scenario{days: 60, peerCount: 4000, rooflineIntervalHours: 43, habitChangeShare: habitChangeShare}},
+	{"full", scenario{days: 100, peerCount: 2000, rooflineIntervalHours: 43, growthBytesPerPeerDay: peakGrowthBytes, reportsLastQuarter: true}},
 	{"1-year", scenario{days: 365, peerCount: 1000, rooflineIntervalHours: 89, reportsLastQuarter: true}},
 	{"3-years", scenario{days: 1095, peerCount: 1000, rooflineIntervalHours: 269, reportsLastQuarter: true}},
 }
@@ -86,6 +92,10 @@ var disasters = []choice[disaster]{
 	{noDisaster, func(*trace.GenerateOptions, *simulate.Options) {}},
 	{"departure", func(_ *trace.GenerateOptions, model *simulate.Options) {
 		model.Scenario.DepartureShare, model.Scenario.DepartureDay = departureShare, float64(model.EndDay-departureLeadDays)
+	}},
+	{"absence", func(_ *trace.GenerateOptions, model *simulate.Options) {
+		model.Scenario.OutageShare, model.Scenario.OutageHours = absenceShare, absenceHours
+		model.Scenario.OutageDays = []float64{float64(model.EndDay) - absenceLeadDays}
 	}},
 	{"zone-outages", func(description *trace.GenerateOptions, model *simulate.Options) {
 		model.Scenario.OutageTimeZone = simulate.LargestLabel

@@ -27,7 +27,7 @@ const (
 	hindsightDays   = 30
 	minStorageScale = 0.01
 
-	baselineCarbonite, baselineLimitedCarbonite = "carbonite", "limited-carbonite"
+	baselineCarbonite, baselineLimitedCarbonite, baselineExtraCarbonite = "carbonite", "limited-carbonite", "extra-carbonite"
 )
 
 // Options are the parameters of Run.
@@ -49,7 +49,9 @@ type Options struct {
 }
 
 // ListBaselines returns the valid values of Options.Baselines.
-func ListBaselines() []string { return []string{baselineCarbonite, baselineLimitedCarbonite} }
+func ListBaselines() []string {
+	return []string{baselineCarbonite, baselineLimitedCarbonite, baselineExtraCarbonite}
+}
 
 // NewDefaultOptions returns every scenario on two populations with one evaluation seed, and the archive's reads after a 50% cache.
 func NewDefaultOptions() Options {
@@ -114,6 +116,9 @@ func (o *Options) describeBaseline(name string) simulate.Options {
 	if name == baselineLimitedCarbonite {
 		model.Settings.Spare = max(o.Model.Settings.Target+o.Model.Settings.Spare-baselineTarget, 0)
 	}
+	if name == baselineExtraCarbonite {
+		model.MaxExtraDestinations = 1
+	}
 	return model
 }
 
@@ -133,7 +138,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 			})
 		}
 		startRun(options.Model, &c.Holdfast)
-		for name, result := range map[string]**simulate.Report{baselineCarbonite: &c.Carbonite, baselineLimitedCarbonite: &c.LimitedCarbonite} {
+		for name, result := range map[string]**simulate.Report{
+			baselineCarbonite: &c.Carbonite, baselineLimitedCarbonite: &c.LimitedCarbonite, baselineExtraCarbonite: &c.ExtraCarbonite,
+		} {
 			if slices.Contains(options.Baselines, name) {
 				startRun(options.describeBaseline(name), result)
 			}
@@ -160,6 +167,7 @@ func (o *Options) simulateCase(ctx context.Context, c *Case, model simulate.Opti
 	c.addDisaster(&description, &model)
 	source := trace.Generate(description)
 	model.BytesPerPeer = int64(o.StorageScale * float64(model.BytesPerPeer))
+	model.GrowthBytesPerPeerDay = int64(o.StorageScale * float64(cmp.Or(c.scenario.growthBytesPerPeerDay, model.GrowthBytesPerPeerDay)))
 	for index := range source.Peers {
 		source.Peers[index].CapacityBytes = int64(o.StorageScale * float64(source.Peers[index].CapacityBytes))
 	}

@@ -20,6 +20,7 @@ func newSmallOptions() Options {
 func TestExtraInitialCopiesCountAsRepairAndBaselinesKeepTheirTarget(t *testing.T) {
 	options := newSmallOptions()
 	options.Model.Settings.Target, options.Model.Settings.Spare = 10, 2
+	options.Model.MaxExtraDestinations = 0 // The written bytes then equal those that peers send.
 	report, err := Run(t.Context(), options)
 	testutil.RequireNoError(t, err)
 	if len(report.Cases) != 2 {

@@ -29,6 +29,8 @@ type Case struct {
 	Holdfast         *simulate.Report `json:"holdfast"`
 	Carbonite        *simulate.Report `json:"carbonite,omitempty"`
 	LimitedCarbonite *simulate.Report `json:"limited_carbonite,omitempty"`
+	// ExtraCarbonite writes each read to two peers, even past its floor.
+	ExtraCarbonite *simulate.Report `json:"extra_carbonite,omitempty"`
 
 	scenario    scenario
 	addDisaster disaster
@@ -52,7 +54,7 @@ func (c *Case) computeRepairRatio(target int) float64 {
 // WriteSummary writes a table of durability and repair, and one of reads, with one row per run. Pairs are the mean and the worst hour.
 func (r *Report) WriteSummary(writer io.Writer) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	r.writeTable(table, "Online %\tCopies\tExpected loss ppm\tLow copies %\tLost\tRepair %/day\tOver destroyed\tRepair ratio\tEvening %\tWritten\t"+
+	r.writeTable(table, "Online %\tCopies\tExpected loss ppm\tLow copies %\tLost\tRepair %/day\tWritten %/day\tOver destroyed\tRepair ratio\tEvening %\tWritten\t"+
 		"Below floor %\tBelow three %", formatDurabilityCells)
 	fmt.Fprintln(table)
 	r.writeTable(table, "Unreachable ppm\tOutages' worst hours ppm\tUnder 4 Mbit/s ppm\tLate reads ppm\tUsable uplink %\tStable bytes %\tStable reads %", formatReadCells)
@@ -61,9 +63,9 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 
 func (r *Report) writeTable(table io.Writer, header string, formatCells func(*Case, *simulate.Report) string) {
 	fmt.Fprintln(table, "Scenario\tDisaster\tPopulation\tSeed\tPolicy\t"+header)
-	names := [...]string{"holdfast", baselineCarbonite, baselineLimitedCarbonite}
+	names := [...]string{"holdfast", baselineCarbonite, baselineLimitedCarbonite, baselineExtraCarbonite}
 	for _, c := range r.Cases {
-		for index, run := range [...]*simulate.Report{c.Holdfast, c.Carbonite, c.LimitedCarbonite} {
+		for index, run := range [...]*simulate.Report{c.Holdfast, c.Carbonite, c.LimitedCarbonite, c.ExtraCarbonite} {
 			if run != nil {
 				fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\n", c.Scenario, c.Disaster, c.Population, c.Seed, names[index], formatCells(c, run))
 			}
@@ -76,8 +78,8 @@ func formatDurabilityCells(c *Case, run *simulate.Report) string {
 	if run == c.Holdfast && c.Carbonite != nil {
 		ratio = fmt.Sprintf("%.3f", c.RepairRatio)
 	}
-	return fmt.Sprintf("%.0f\t%.2f\t%.0f\t%.3f\t%d\t%.2f\t%.2f\t%s\t%.2f\t%.1f\t%.1f\t%.2f",
-		100*p.OnlineShare, p.MeanExistingCopies, p.ExpectedLossPPM, 100*p.LowCopyShare, run.LostFiles, p.RepairPercentPerDay,
+	return fmt.Sprintf("%.0f\t%.2f\t%.0f\t%.3f\t%d\t%.2f\t%.2f\t%.2f\t%s\t%.2f\t%.1f\t%.1f\t%.2f",
+		100*p.OnlineShare, p.MeanExistingCopies, p.ExpectedLossPPM, 100*p.LowCopyShare, run.LostFiles, p.RepairPercentPerDay, p.WrittenRepairPercentPerDay,
 		stats.DivideOrZero(p.RepairPercentPerDay, p.RepairBreakdown.Destroyed), ratio, p.EveningRepairPercent, run.CopiesWrittenPerFile,
 		100*p.BelowFloorShare, 100*p.BelowThreeShare)
 }

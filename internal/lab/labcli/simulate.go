@@ -43,9 +43,12 @@ arguments give equal results. Policies other than holdfast run without the copy 
 		if peerCount < 0 || peerCount > maxPeerCount {
 			return cliutil.UsageErrorf("peers is %d; expected 0 to %d", peerCount, maxPeerCount)
 		}
-		given := options.Settings
+		given, extraCount := options.Settings, options.MaxExtraDestinations
 		if options.SelectPolicy(given.Name); flags.Changed("spare") {
 			options.Settings.Spare = given.Spare
+		}
+		if flags.Changed("extra-destinations") {
+			options.MaxExtraDestinations = extraCount
 		}
 		if flags.Changed("floor") {
 			options.Settings.Floor = given.Floor

@@ -39,6 +39,7 @@ type ComparedRun struct {
 func (o *Options) SelectPolicy(name string) {
 	if o.Settings.Name = name; name != policy.NameHoldfast {
 		o.Settings.Spare, o.Settings.Floor = UnlimitedSpare, o.Settings.GetUrgentFloor()
+		o.MaxExtraDestinations = 0
 	}
 }
 

@@ -77,7 +77,8 @@ func NewDefaultOptions() Options {
 	settings.Name = policy.NameHoldfast
 	return Options{
 		Settings: settings, Seed: 1, WarmupDays: 7,
-		BytesPerPeer: 10e9, VolumeBytes: defaults.MaxVolumeBytes,
+		MaxExtraDestinations: policy.MaxExtraDestinations,
+		BytesPerPeer:         10e9, VolumeBytes: defaults.MaxVolumeBytes,
 		// 40,000 reads of 1.5 MB per second over 30,000 peers, of which caches serve three quarters.
 		ReadBytesPerSecond: 500_000,
 		DetectionDelay:     wire.SilenceIntervals * defaults.GetHeartbeatInterval(), Step: 30 * time.Second,

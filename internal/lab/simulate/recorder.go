@@ -82,6 +82,9 @@ func (s *simulation) recordStep() {
 	s.recorder.hourTotals.add(&sum)
 	unavailablePPM, repairPercent := s.convertTotals(&sum)
 	length := s.options.Scenario.getOutageLength()
+	if s.options.Scenario.OutageShare > 0 {
+		length += day // These peers return over several hours.
+	}
 	for index := range s.recorder.outages {
 		outage := &s.recorder.outages[index]
 		if elapsed := s.now - convertDays(outage.StartDay); elapsed > 0 && elapsed <= length {

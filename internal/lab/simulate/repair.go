@@ -69,7 +69,7 @@ func (h *shard) startRepairs() {
 			continue
 		}
 		extras := slices.DeleteFunc(slices.Clone(plan.ExtraDestinations), func(index policy.PeerIndex) bool {
-			return !h.stageCopy(index, plan.Urgency.GetKeptFreeShare(plan.IsReserveExpired))
+			return !h.stageCopy(index, policy.UrgencyRoutine.GetKeptFreeShare(false))
 		})
 		h.volumes[id].isTransferring = true
 		h.transfers = append(h.transfers, transfer{
