@@ -28,7 +28,8 @@ type CatalogLog struct {
 	State  string     `json:"state"`
 	Groups []LogGroup `json:"groups"`
 	Stores []LogStore `json:"stores"`
-	// Problems explains a state other than LogHealthy. Limits says which failures would stop the catalog. Both are for people to read.
+	// Problems explains a state other than LogHealthy, and names the servers that lack memory.
+	// Limits says which failures would stop the catalog. Both are for people to read.
 	Problems []string `json:"problems"`
 	Limits   []string `json:"limits"`
 	// FaultTolerance is nil from a gateway of the first five releases.

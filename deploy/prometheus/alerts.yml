@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: HoldfastMemoryShort
+        expr: holdfast_memory_required_bytes / holdfast_memory_budget_bytes > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} needs {{ $value | humanizePercentage }} of its memory budget. Add memory or servers."
       - alert: HoldfastCatalogUnavailable
         expr: max(holdfast_cluster_status_up) == 0
         for: 2m

@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/cli/cliutil"
 	"github.com/selwyn-commons/holdfast/internal/cli/rolecli"
 	"github.com/selwyn-commons/holdfast/internal/coordinator"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/gateway/api/s3api"
 	"github.com/selwyn-commons/holdfast/internal/gateway/gatewayd"
 	"github.com/selwyn-commons/holdfast/internal/gateway/redirect"
@@ -77,7 +78,7 @@ func newCoordinatorCommand() *cobra.Command {
 			config.Site = server.site
 			return server.runServer(command, func(ctx context.Context, logger *slog.Logger, budget memorybudget.Budget) error {
 				if config.Logger, config.Memory = logger, budget; !command.Flags().Changed("indexed-files") {
-					config.IndexedFiles = coordinator.ChooseIndexedFiles(budget)
+					config.IndexedFiles = coordinator.ChooseIndexedFiles(budget.DeductCache(config.CacheBytes, consensus.CacheDivisor))
 				}
 				return markConflict(coordinator.Run(ctx, config))
 			})
@@ -156,7 +157,7 @@ func applyGatewayCacheDefaults(config *gatewayd.Config, isGiven func(flagName st
 		config.CacheBytes = config.Memory.GetShare(gatewayd.CacheDivisor)
 	}
 	if !isGiven("location-index-bytes") {
-		config.LocationIndexBytes = config.Memory.GetShare(gatewayd.LocationIndexDivisor)
+		config.LocationIndexBytes = config.GetShareAfterCache(gatewayd.LocationIndexDivisor)
 	}
 	if config.CacheBytes == 0 && !isGiven("disk-cache-bytes") {
 		config.DiskCacheBytes = 0

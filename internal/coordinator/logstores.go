@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
@@ -165,6 +166,7 @@ func (c *coordinator) getLogStatus(context.Context, *logstorepb.StatusRequest) (
 		CoordinatorAddresses: root.Directory.GetCoordinatorAddresses(), IsTrial: root.Directory.GetSettings().GetIsTrial(),
 		ServerSites: root.Directory.GetServerSites(), GatewayAddresses: root.Directory.GetGatewayAddresses(), IsStarting: c.getPeerTable() == nil,
 	}
+	response.Memory = &logstorepb.MemoryUse{BudgetBytes: c.config.Memory.GetShare(1), RequiredBytes: memorybudget.ComputeRequiredBytes()}
 	for _, group := range c.host.ListGroups() {
 		response.Replicas = append(response.Replicas, c.describeLog(group, root.Directory))
 	}

@@ -69,6 +69,14 @@ func (b Budget) GetShare(divisor int64) int64 {
 	return int64(b) / divisor
 }
 
+// DeductCache returns the budget from which the other shares follow, if a cache has cacheBytes in place of its one part in divisor.
+// A smaller cache changes nothing, and a larger one leaves at least a quarter.
+func (b Budget) DeductCache(cacheBytes, divisor int64) Budget {
+	budgetBytes := b.GetShare(1)
+	excessBytes := min(max(0, cacheBytes-b.GetShare(divisor)), takePercent(budgetBytes, limitPercent))
+	return Budget(max(budgetBytes-excessBytes/limitPercent*100, budgetBytes/4))
+}
+
 // Enforce keeps Go's memory limit at the budget's share until stop is called. It leaves a limit from GOMEMLIMIT unchanged.
 // The limit belongs to the process, so only a command calls Enforce.
 func (b Budget) Enforce() (stop func()) {

@@ -21,6 +21,14 @@ func TestLimitFollowsLiveDataUpToMachine(t *testing.T) {
 	}
 }
 
+func TestLargerCacheLowersOtherShares(t *testing.T) {
+	for cacheBytes, expected := range map[int64]Budget{0: 16000, 1000: 16000, 5000: 11000, 12000: 4000, math.MaxInt64: 4000} {
+		if actual := Budget(16000).DeductCache(cacheBytes, 16); actual != expected {
+			t.Errorf("a cache of %d leaves %d of 16000; expected %d", cacheBytes, actual, expected)
+		}
+	}
+}
+
 func TestEnforceSetsAndRestoresLimit(t *testing.T) {
 	if getInheritedLimit() != math.MaxInt64 {
 		t.Skip("GOMEMLIMIT is set")

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// The default cache is the memory budget over memoryDivisor.
-	memoryDivisor = 8
+	// CacheDivisor divides the memory budget into the default cache.
+	CacheDivisor = 8
 	// MinCacheBytes is the least Config.CacheBytes.
 	MinCacheBytes = 16 << 20
 	// A memory table is the cache over memTableDivisor, within limits, so that those of 80 replicas stay below the cache.
@@ -23,7 +23,7 @@ const (
 
 // ChooseCacheBytes returns the default of Config.CacheBytes.
 func ChooseCacheBytes(budget memorybudget.Budget) int64 {
-	return max(budget.GetShare(memoryDivisor), MinCacheBytes)
+	return max(budget.GetShare(CacheDivisor), MinCacheBytes)
 }
 
 // blockCache is the cache that a host's replicas share.

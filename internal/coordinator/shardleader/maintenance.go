@@ -147,8 +147,12 @@ func (m *maintenance) applyChanges() {
 		m.runner.onlineCount, m.index.policyTime = table.Population.CountOnline(), table.Now
 	})
 	m.markDueVolumes()
-	for len(m.index.dirty) > 0 {
-		m.Background.Run(background.Planning, func(*background.Turn) { m.placer.plan(m.assessBatch) })
+	if len(m.index.dirty) > 0 {
+		m.Background.Run(background.Planning, func(turn *background.Turn) {
+			for m.placer.plan(m.assessBatch); len(m.index.dirty) > 0; m.placer.plan(m.assessBatch) {
+				turn.Yield()
+			}
+		})
 	}
 	m.placer.sealedBytes.Store(m.totals.sealedBytes)
 	m.status.Store(m.totals.summarize(m.Settings.GetCopyLimit(), m.runner.taskCounts[taskRepair]+m.runner.taskCounts[taskCompletion]))

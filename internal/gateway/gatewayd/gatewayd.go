@@ -113,6 +113,11 @@ type Config struct {
 	onShardCount func(shardCount uint32)
 }
 
+// GetShareAfterCache returns one part in divisor of the memory budget, less what CacheBytes takes beyond its default.
+func (c *Config) GetShareAfterCache(divisor int64) int64 {
+	return c.Memory.DeductCache(c.CacheBytes, CacheDivisor).GetShare(divisor)
+}
+
 // daemon holds the components of a running gateway.
 type daemon struct {
 	config       Config
@@ -185,7 +190,15 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	pool := compat.NewGatewayPool(authority)
 	defer pool.Close()
 	mux := link.NewMux()
+	var startedFiles atomic.Pointer[gateway.Gateway]
+	computeRequiredMemory := func() int64 {
+		if files := startedFiles.Load(); files != nil {
+			return files.ComputeRequiredMemory(config.Memory)
+		}
+		return memorybudget.ComputeRequiredBytes()
+	}
 	logStore, err := storehost.Start(storehost.Config{
+		Memory: config.Memory, ComputeRequiredMemory: computeRequiredMemory,
 		DataDirectory: config.DataDirectory, AdvertiseAddress: config.AdvertiseAddress, Site: config.Site,
 		Cluster: config.Cluster, Logger: config.Logger,
 	}, pool, mux)
@@ -224,7 +237,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(logStore, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	metrics.MustRegister(config.Memory.NewCollector(memorybudget.ComputeRequiredBytes))
+	metrics.MustRegister(config.Memory.NewCollector(computeRequiredMemory))
 	d.redirects = d.newRedirectRouter(metrics)
 	files, err := d.startGateway(metrics)
 	if err != nil {
@@ -232,6 +245,7 @@ func runDaemon(ctx context.Context, config Config, tlsConfig *tls.Config, linkLi
 	}
 	defer files.Close()
 	d.files = files
+	startedFiles.Store(files)
 	files.RegisterHandlers(mux)
 	d.reachability = d.newReachabilityMonitor()
 	logStore.SetGatewayCheck(d.checkHealth)
@@ -293,7 +307,7 @@ func (d *daemon) startGateway(metrics prometheus.Registerer) (*gateway.Gateway, 
 	if d.config.PartitionCache && d.config.CacheBytes+d.config.DiskCacheBytes > 0 {
 		config.GetCacheOwner = d.peers.GetOwnerGateway
 	}
-	config.Resources, config.RepairBufferBytes = d.resources, d.config.Memory.GetShare(repairBufferDivisor)
+	config.Resources, config.RepairBufferBytes = d.resources, d.config.GetShareAfterCache(repairBufferDivisor)
 	return gateway.New(config)
 }
 

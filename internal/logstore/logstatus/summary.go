@@ -47,6 +47,7 @@ func (v Views) Summarize() client.CatalogLog {
 	if groupCount == 0 {
 		log.State, log.Problems = client.LogWaiting, []string{fmt.Sprintf("none of the coordinators %v answers with a catalog", slices.Sorted(maps.Keys(v)))}
 	}
+	log.Problems = append(log.Problems, v.listMemoryShortages()...)
 	return log
 }
 

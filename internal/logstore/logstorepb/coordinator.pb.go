@@ -42,8 +42,10 @@ type Announcement struct {
 	Site string `protobuf:"bytes,570,opt,name=site,proto3" json:"site,omitempty"`
 	// The store's gateway answers /healthz with 503.
 	IsGatewayUnready bool `protobuf:"varint,571,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the store's process.
+	Memory        *MemoryUse `protobuf:"bytes,820,opt,name=memory,proto3" json:"memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
@@ -132,6 +134,66 @@ func (x *Announcement) GetIsGatewayUnready() bool {
 	return false
 }
 
+func (x *Announcement) GetMemory() *MemoryUse {
+	if x != nil {
+		return x.Memory
+	}
+	return nil
+}
+
+// A server lacks memory while required_bytes exceeds budget_bytes.
+type MemoryUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BudgetBytes   int64                  `protobuf:"varint,1,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	RequiredBytes int64                  `protobuf:"varint,2,opt,name=required_bytes,json=requiredBytes,proto3" json:"required_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoryUse) Reset() {
+	*x = MemoryUse{}
+	mi := &file_logstore_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryUse) ProtoMessage() {}
+
+func (x *MemoryUse) ProtoReflect() protoreflect.Message {
+	mi := &file_logstore_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryUse.ProtoReflect.Descriptor instead.
+func (*MemoryUse) Descriptor() ([]byte, []int) {
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemoryUse) GetBudgetBytes() int64 {
+	if x != nil {
+		return x.BudgetBytes
+	}
+	return 0
+}
+
+func (x *MemoryUse) GetRequiredBytes() int64 {
+	if x != nil {
+		return x.RequiredBytes
+	}
+	return 0
+}
+
 type AnnouncementResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	CoordinatorAddresses []string               `protobuf:"bytes,1,rep,name=coordinator_addresses,json=coordinatorAddresses,proto3" json:"coordinator_addresses,omitempty"`
@@ -141,7 +203,7 @@ type AnnouncementResponse struct {
 
 func (x *AnnouncementResponse) Reset() {
 	*x = AnnouncementResponse{}
-	mi := &file_logstore_coordinator_proto_msgTypes[1]
+	mi := &file_logstore_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +215,7 @@ func (x *AnnouncementResponse) String() string {
 func (*AnnouncementResponse) ProtoMessage() {}
 
 func (x *AnnouncementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[1]
+	mi := &file_logstore_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +228,7 @@ func (x *AnnouncementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncementResponse.ProtoReflect.Descriptor instead.
 func (*AnnouncementResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AnnouncementResponse) GetCoordinatorAddresses() []string {
@@ -188,7 +250,7 @@ type RetireRequest struct {
 
 func (x *RetireRequest) Reset() {
 	*x = RetireRequest{}
-	mi := &file_logstore_coordinator_proto_msgTypes[2]
+	mi := &file_logstore_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +262,7 @@ func (x *RetireRequest) String() string {
 func (*RetireRequest) ProtoMessage() {}
 
 func (x *RetireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[2]
+	mi := &file_logstore_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +275,7 @@ func (x *RetireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
 func (*RetireRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetireRequest) GetAddresses() []string {
@@ -238,7 +300,7 @@ type RetireResponse struct {
 
 func (x *RetireResponse) Reset() {
 	*x = RetireResponse{}
-	mi := &file_logstore_coordinator_proto_msgTypes[3]
+	mi := &file_logstore_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +312,7 @@ func (x *RetireResponse) String() string {
 func (*RetireResponse) ProtoMessage() {}
 
 func (x *RetireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[3]
+	mi := &file_logstore_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +325,7 @@ func (x *RetireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireResponse.ProtoReflect.Descriptor instead.
 func (*RetireResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 // RefillRequest is an operator's confirmation that the coordinators' disks are current, so cold starts may count empty stores.
@@ -276,7 +338,7 @@ type RefillRequest struct {
 
 func (x *RefillRequest) Reset() {
 	*x = RefillRequest{}
-	mi := &file_logstore_coordinator_proto_msgTypes[4]
+	mi := &file_logstore_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +350,7 @@ func (x *RefillRequest) String() string {
 func (*RefillRequest) ProtoMessage() {}
 
 func (x *RefillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[4]
+	mi := &file_logstore_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +363,7 @@ func (x *RefillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillRequest.ProtoReflect.Descriptor instead.
 func (*RefillRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 type RefillResponse struct {
@@ -312,7 +374,7 @@ type RefillResponse struct {
 
 func (x *RefillResponse) Reset() {
 	*x = RefillResponse{}
-	mi := &file_logstore_coordinator_proto_msgTypes[5]
+	mi := &file_logstore_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +386,7 @@ func (x *RefillResponse) String() string {
 func (*RefillResponse) ProtoMessage() {}
 
 func (x *RefillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[5]
+	mi := &file_logstore_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +399,7 @@ func (x *RefillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillResponse.ProtoReflect.Descriptor instead.
 func (*RefillResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 type StatusRequest struct {
@@ -348,7 +410,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_logstore_coordinator_proto_msgTypes[6]
+	mi := &file_logstore_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +422,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[6]
+	mi := &file_logstore_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +435,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 // StatusResponse is one coordinator's view.
@@ -390,14 +452,15 @@ type StatusResponse struct {
 	// The registered gateways.
 	GatewayAddresses []string `protobuf:"bytes,571,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	// The coordinator could lead no group yet, because it is loading the uptime history.
-	IsStarting    bool `protobuf:"varint,572,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	IsStarting    bool       `protobuf:"varint,572,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	Memory        *MemoryUse `protobuf:"bytes,820,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_logstore_coordinator_proto_msgTypes[7]
+	mi := &file_logstore_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +472,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[7]
+	mi := &file_logstore_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +485,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatusResponse) GetReplicas() []*ReplicaStatus {
@@ -481,6 +544,13 @@ func (x *StatusResponse) GetIsStarting() bool {
 	return false
 }
 
+func (x *StatusResponse) GetMemory() *MemoryUse {
+	if x != nil {
+		return x.Memory
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -504,7 +574,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_logstore_coordinator_proto_msgTypes[8]
+	mi := &file_logstore_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +586,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[8]
+	mi := &file_logstore_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +599,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaStatus) GetGroupId() uint32 {
@@ -626,7 +696,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_logstore_coordinator_proto_msgTypes[9]
+	mi := &file_logstore_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +708,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[9]
+	mi := &file_logstore_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +721,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreStatus) GetAddress() string {
@@ -707,7 +777,7 @@ type ReadReplicaLogRequest struct {
 
 func (x *ReadReplicaLogRequest) Reset() {
 	*x = ReadReplicaLogRequest{}
-	mi := &file_logstore_coordinator_proto_msgTypes[10]
+	mi := &file_logstore_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +789,7 @@ func (x *ReadReplicaLogRequest) String() string {
 func (*ReadReplicaLogRequest) ProtoMessage() {}
 
 func (x *ReadReplicaLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_logstore_coordinator_proto_msgTypes[10]
+	mi := &file_logstore_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +802,7 @@ func (x *ReadReplicaLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReplicaLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadReplicaLogRequest) Descriptor() ([]byte, []int) {
-	return file_logstore_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_logstore_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReplicaLogRequest) GetGroupId() uint32 {
@@ -753,7 +823,7 @@ var File_logstore_coordinator_proto protoreflect.FileDescriptor
 
 const file_logstore_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\x92\x02\n" +
+	"\x1alogstore/coordinator.proto\x12\x11holdfast.logstore\"\xc9\x02\n" +
 	"\fAnnouncement\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -763,7 +833,11 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\tgroup_ids\x18\xbe\x01 \x03(\rR\bgroupIds\x12*\n" +
 	"\x10former_addresses\x18\xcc\x03 \x03(\tR\x0fformerAddresses\x12\x13\n" +
 	"\x04site\x18\xba\x04 \x01(\tR\x04site\x12-\n" +
-	"\x12is_gateway_unready\x18\xbb\x04 \x01(\bR\x10isGatewayUnready\"K\n" +
+	"\x12is_gateway_unready\x18\xbb\x04 \x01(\bR\x10isGatewayUnready\x125\n" +
+	"\x06memory\x18\xb4\x06 \x01(\v2\x1c.holdfast.logstore.MemoryUseR\x06memory\"U\n" +
+	"\tMemoryUse\x12!\n" +
+	"\fbudget_bytes\x18\x01 \x01(\x03R\vbudgetBytes\x12%\n" +
+	"\x0erequired_bytes\x18\x02 \x01(\x03R\rrequiredBytes\"K\n" +
 	"\x14AnnouncementResponse\x123\n" +
 	"\x15coordinator_addresses\x18\x01 \x03(\tR\x14coordinatorAddresses\"R\n" +
 	"\rRetireRequest\x12\x1c\n" +
@@ -772,7 +846,7 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\x0eRetireResponse\"\x0f\n" +
 	"\rRefillRequest\"\x10\n" +
 	"\x0eRefillResponse\"\x0f\n" +
-	"\rStatusRequest\"\xee\x03\n" +
+	"\rStatusRequest\"\xa5\x04\n" +
 	"\x0eStatusResponse\x12<\n" +
 	"\breplicas\x18\x01 \x03(\v2 .holdfast.logstore.ReplicaStatusR\breplicas\x12E\n" +
 	"\rannouncements\x18\x02 \x03(\v2\x1f.holdfast.logstore.AnnouncementR\rannouncements\x12\x1f\n" +
@@ -783,7 +857,8 @@ const file_logstore_coordinator_proto_rawDesc = "" +
 	"\fserver_sites\x18\xba\x04 \x03(\v22.holdfast.logstore.StatusResponse.ServerSitesEntryR\vserverSites\x12,\n" +
 	"\x11gateway_addresses\x18\xbb\x04 \x03(\tR\x10gatewayAddresses\x12 \n" +
 	"\vis_starting\x18\xbc\x04 \x01(\bR\n" +
-	"isStarting\x1a>\n" +
+	"isStarting\x125\n" +
+	"\x06memory\x18\xb4\x06 \x01(\v2\x1c.holdfast.logstore.MemoryUseR\x06memory\x1a>\n" +
 	"\x10ServerSitesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x02\n" +
@@ -829,31 +904,34 @@ func file_logstore_coordinator_proto_rawDescGZIP() []byte {
 	return file_logstore_coordinator_proto_rawDescData
 }
 
-var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_logstore_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_logstore_coordinator_proto_goTypes = []any{
 	(*Announcement)(nil),          // 0: holdfast.logstore.Announcement
-	(*AnnouncementResponse)(nil),  // 1: holdfast.logstore.AnnouncementResponse
-	(*RetireRequest)(nil),         // 2: holdfast.logstore.RetireRequest
-	(*RetireResponse)(nil),        // 3: holdfast.logstore.RetireResponse
-	(*RefillRequest)(nil),         // 4: holdfast.logstore.RefillRequest
-	(*RefillResponse)(nil),        // 5: holdfast.logstore.RefillResponse
-	(*StatusRequest)(nil),         // 6: holdfast.logstore.StatusRequest
-	(*StatusResponse)(nil),        // 7: holdfast.logstore.StatusResponse
-	(*ReplicaStatus)(nil),         // 8: holdfast.logstore.ReplicaStatus
-	(*StoreStatus)(nil),           // 9: holdfast.logstore.StoreStatus
-	(*ReadReplicaLogRequest)(nil), // 10: holdfast.logstore.ReadReplicaLogRequest
-	nil,                           // 11: holdfast.logstore.StatusResponse.ServerSitesEntry
+	(*MemoryUse)(nil),             // 1: holdfast.logstore.MemoryUse
+	(*AnnouncementResponse)(nil),  // 2: holdfast.logstore.AnnouncementResponse
+	(*RetireRequest)(nil),         // 3: holdfast.logstore.RetireRequest
+	(*RetireResponse)(nil),        // 4: holdfast.logstore.RetireResponse
+	(*RefillRequest)(nil),         // 5: holdfast.logstore.RefillRequest
+	(*RefillResponse)(nil),        // 6: holdfast.logstore.RefillResponse
+	(*StatusRequest)(nil),         // 7: holdfast.logstore.StatusRequest
+	(*StatusResponse)(nil),        // 8: holdfast.logstore.StatusResponse
+	(*ReplicaStatus)(nil),         // 9: holdfast.logstore.ReplicaStatus
+	(*StoreStatus)(nil),           // 10: holdfast.logstore.StoreStatus
+	(*ReadReplicaLogRequest)(nil), // 11: holdfast.logstore.ReadReplicaLogRequest
+	nil,                           // 12: holdfast.logstore.StatusResponse.ServerSitesEntry
 }
 var file_logstore_coordinator_proto_depIdxs = []int32{
-	8,  // 0: holdfast.logstore.StatusResponse.replicas:type_name -> holdfast.logstore.ReplicaStatus
-	0,  // 1: holdfast.logstore.StatusResponse.announcements:type_name -> holdfast.logstore.Announcement
-	11, // 2: holdfast.logstore.StatusResponse.server_sites:type_name -> holdfast.logstore.StatusResponse.ServerSitesEntry
-	9,  // 3: holdfast.logstore.ReplicaStatus.stores:type_name -> holdfast.logstore.StoreStatus
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	1,  // 0: holdfast.logstore.Announcement.memory:type_name -> holdfast.logstore.MemoryUse
+	9,  // 1: holdfast.logstore.StatusResponse.replicas:type_name -> holdfast.logstore.ReplicaStatus
+	0,  // 2: holdfast.logstore.StatusResponse.announcements:type_name -> holdfast.logstore.Announcement
+	12, // 3: holdfast.logstore.StatusResponse.server_sites:type_name -> holdfast.logstore.StatusResponse.ServerSitesEntry
+	1,  // 4: holdfast.logstore.StatusResponse.memory:type_name -> holdfast.logstore.MemoryUse
+	10, // 5: holdfast.logstore.ReplicaStatus.stores:type_name -> holdfast.logstore.StoreStatus
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_logstore_coordinator_proto_init() }
@@ -867,7 +945,7 @@ func file_logstore_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logstore_coordinator_proto_rawDesc), len(file_logstore_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

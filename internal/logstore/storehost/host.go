@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/memorybudget"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/logstore"
 	"github.com/selwyn-commons/holdfast/internal/logstore/logstorepb"
@@ -34,6 +35,9 @@ type Config struct {
 	Site             string
 	Cluster          *identity.ClusterFile
 	Logger           *slog.Logger
+	// Memory is the budget of the process. ComputeRequiredMemory, which may be nil, replaces memorybudget.ComputeRequiredBytes.
+	Memory                memorybudget.Budget
+	ComputeRequiredMemory func() int64
 
 	isStandalone bool
 }
@@ -67,6 +71,9 @@ func Start(config Config, pool *link.Pool, mux *link.Mux) (*Host, error) {
 	opened, err := store.Open(store.Options{Directory: GetDirectory(config.DataDirectory, config.Cluster), Logger: config.Logger}, mux)
 	if err != nil {
 		return nil, err
+	}
+	if config.Memory = memorybudget.Budget(config.Memory.GetShare(1)); config.ComputeRequiredMemory == nil {
+		config.ComputeRequiredMemory = memorybudget.ComputeRequiredBytes
 	}
 	h := &Host{Store: opened, config: config, pool: pool, instanceID: rand.Uint64() | 1}
 	if h.formerAddresses, err = recordAddress(GetDirectory(config.DataDirectory, config.Cluster), config.AdvertiseAddress); err != nil {
@@ -110,6 +117,7 @@ func (h *Host) announceRepeatedly(coordinatorAddress string) {
 		if check := h.checkGateway.Load(); !h.config.isStandalone {
 			announcement.IsGatewayUnready = check == nil || (*check)() != nil
 		}
+		announcement.Memory = &logstorepb.MemoryUse{BudgetBytes: int64(h.config.Memory), RequiredBytes: h.config.ComputeRequiredMemory()}
 		if fault := h.GetFault(); fault != nil {
 			announcement.Fault = fault.Error()
 		}

@@ -31,7 +31,6 @@ type StandaloneConfig struct {
 	ListenAddress string
 	// MetricsAddress, if not empty, serves /metrics and /healthz.
 	MetricsAddress string
-	Memory         memorybudget.Budget
 }
 
 // Run serves until ctx ends.
