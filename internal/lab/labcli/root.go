@@ -38,6 +38,7 @@ func NewRootCommand() *cobra.Command {
 		newReferenceCommand(),
 		newReplayCommand(),
 		newSimulateCommand(),
+		newSitesCommand(),
 		newSwarmHostCommand(),
 		newThroughputCommand(),
 		newTraceCommand(),
