@@ -38,8 +38,8 @@ type enrollment struct {
 	// GatewayAddresses is the cluster's list. InvitationAddresses are dialed when none of those answers.
 	GatewayAddresses    []string `json:"gateway_addresses"`
 	InvitationAddresses []string `json:"invitation_addresses"`
-	// DeferredGatewayAddresses are the cluster's other gateways, which rank after GatewayAddresses.
-	DeferredGatewayAddresses []string `json:"deferred_gateway_addresses,omitempty"`
+	// OrderedGatewayAddresses is the order of preference in a cluster with sites. It can have further gateways.
+	OrderedGatewayAddresses []string `json:"ordered_gateway_addresses,omitempty"`
 
 	principal identity.Principal
 	// privateKey is that of KeySeed. Deriving it for each dial would take a tenth of the dial's CPU time.
@@ -82,7 +82,13 @@ func readEnrollment(directory string) (*enrollment, error) {
 }
 
 func (e *enrollment) isRegisteredGateway(address string) bool {
-	return slices.Contains(e.GatewayAddresses, address) || slices.Contains(e.DeferredGatewayAddresses, address)
+	return slices.Contains(e.GatewayAddresses, address) || slices.Contains(e.OrderedGatewayAddresses, address)
+}
+
+// rankGateways returns the registered gateways in order of preference.
+func (e *enrollment) rankGateways() []string {
+	isOrdered := func(address string) bool { return slices.Contains(e.OrderedGatewayAddresses, address) }
+	return slices.Concat(e.OrderedGatewayAddresses, slices.DeleteFunc(wire.RankGateways(e.principal.PeerID, e.GatewayAddresses), isOrdered))
 }
 
 func (e *enrollment) newTLSConfig() *tls.Config {

@@ -11,7 +11,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/identity"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
@@ -137,7 +136,7 @@ func (m *linkManager) replaceSession(ctx context.Context, g *gateway) {
 // collectSessions schedules retries for ended sessions, and adopts the settings that the linked gateways report.
 // The gateway list is their union, so that one gateway with an old directory cannot hide another.
 func (m *linkManager) collectSessions() error {
-	var addresses, deferredAddresses, linkedAddresses []string
+	var addresses, orderedAddresses, linkedAddresses []string
 	var refusal error
 	for address, g := range m.gateways {
 		s := g.session
@@ -152,7 +151,11 @@ func (m *linkManager) collectSessions() error {
 		} else if s.isLinked.Load() {
 			linkedAddresses, m.heartbeatInterval = append(linkedAddresses, address), time.Duration(s.heartbeatInterval.Load())
 			reported := s.gatewayAddresses.Load()
-			addresses, deferredAddresses = append(addresses, reported.listed...), append(deferredAddresses, reported.deferred...)
+			addresses = append(addresses, reported.listed...)
+			// Orders differ only while a directory spreads. The choice must not depend on the map's iteration.
+			if slices.Compare(reported.ordered, orderedAddresses) > 0 {
+				orderedAddresses = reported.ordered
+			}
 		}
 	}
 	slices.Sort(linkedAddresses)
@@ -162,12 +165,10 @@ func (m *linkManager) collectSessions() error {
 	}
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
-	slices.Sort(deferredAddresses)
-	deferredAddresses = slices.DeleteFunc(slices.Compact(deferredAddresses), func(address string) bool { return slices.Contains(addresses, address) })
 	stored := m.daemon.enrollment.Load()
-	isStored := slices.Equal(addresses, slices.Sorted(slices.Values(stored.GatewayAddresses))) && slices.Equal(deferredAddresses, stored.DeferredGatewayAddresses)
+	isStored := slices.Equal(addresses, slices.Sorted(slices.Values(stored.GatewayAddresses))) && slices.Equal(orderedAddresses, stored.OrderedGatewayAddresses)
 	if len(addresses) > 0 && !isStored {
-		m.daemon.updateEnrollment(func(e *enrollment) { e.GatewayAddresses, e.DeferredGatewayAddresses = addresses, deferredAddresses })
+		m.daemon.updateEnrollment(func(e *enrollment) { e.GatewayAddresses, e.OrderedGatewayAddresses = addresses, orderedAddresses })
 	}
 	return nil
 }
@@ -220,7 +221,7 @@ func (m *linkManager) connectPreferred(ctx context.Context) map[string]bool {
 			}
 		}
 	}
-	ranked := append(wire.RankGateways(stored.principal.PeerID, stored.GatewayAddresses), stored.DeferredGatewayAddresses...)
+	ranked := stored.rankGateways()
 	substitutes := ranked[min(homeLinkCount, len(ranked)):]
 	visit(ranked[:len(ranked)-len(substitutes)], homeLinkCount)
 	for _, address := range substitutes {

@@ -37,7 +37,7 @@ type session struct {
 }
 
 // gatewayList has the fields of wire.HelloResponse.
-type gatewayList struct{ listed, deferred []string }
+type gatewayList struct{ listed, ordered []string }
 
 func (s *session) run(ctx context.Context) error {
 	d := s.daemon
@@ -58,7 +58,7 @@ func (s *session) run(ctx context.Context) error {
 	wire.GetReachability.Handle(mux, d.forwardReachabilityRequest)
 	wire.OfferUpdate.Handle(mux, d.handleOffer)
 	wire.Ping.HandleInline(mux, func(request *wire.PingRequest) (*wire.PeerHealth, []byte, error) {
-		s.applySettings(gatewayList{request.GatewayAddresses, request.DeferredGatewayAddresses}, request.HeartbeatIntervalMs)
+		s.applySettings(gatewayList{request.GatewayAddresses, request.OrderedGatewayAddresses}, request.HeartbeatIntervalMs)
 		if request.HeartbeatIntervalMs > 0 {
 			d.reconnectSpread.Store(min(max(request.ReconnectSpreadMs, 0), maxReconnectSpread.Milliseconds()) * int64(time.Millisecond))
 		}
@@ -77,7 +77,7 @@ func (s *session) run(ctx context.Context) error {
 		return err
 	}
 	// A ping may already have sent a newer list or interval.
-	s.gatewayAddresses.CompareAndSwap(nil, &gatewayList{hello.GatewayAddresses, hello.DeferredGatewayAddresses})
+	s.gatewayAddresses.CompareAndSwap(nil, &gatewayList{hello.GatewayAddresses, hello.OrderedGatewayAddresses})
 	if interval := hello.HeartbeatIntervalMs * int64(time.Millisecond); interval > 0 {
 		s.heartbeatInterval.CompareAndSwap(initialInterval, interval)
 	}

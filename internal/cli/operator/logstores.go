@@ -22,7 +22,7 @@ func (s *Session) collectLogViews(ctx context.Context) logstatus.Views {
 
 // GetCatalogLog needs no quorum.
 func (s *Session) GetCatalogLog(ctx context.Context) client.CatalogLog {
-	return s.collectLogViews(ctx).Summarize()
+	return s.collectLogViews(ctx).SummarizeWithTolerance()
 }
 
 // CheckRetirement returns an error if request names an unknown store, or calls one destroyed that still has a log.

@@ -18,10 +18,19 @@ func TestHomesAreThoseThatPeerRanksFirstAndSpanSites(t *testing.T) {
 		view, _ := newUnwatchedView(slices.Sorted(slices.Values(addresses)), nil)
 		view.SetSites(directory)
 		peerID := rapid.Uint64().Draw(t, "peer")
-		listed, deferred := directory.SplitGateways(peerID, addresses)
+		listed, ordered := directory.OrderGateways(peerID, addresses)
 		ranked, homes := wire.RankGateways(peerID, listed), selectHomeGateways(peerID, *view.gateways.Load())
-		if homes[0].address != ranked[0] || homes[1].address != ranked[1] || len(listed)+len(deferred) != len(addresses) {
-			t.Fatalf("the homes are %s and %s, but the peer ranks %v before %v", homes[0].address, homes[1].address, ranked, deferred)
+		if homes[0].address != ranked[0] || homes[1].address != ranked[1] {
+			t.Fatalf("the homes are %s and %s, but a peer of an earlier release ranks %v", homes[0].address, homes[1].address, ranked)
+		}
+		if ordered != nil {
+			if len(ordered) != len(addresses) || !slices.Equal(ordered[:2], ranked[:2]) {
+				t.Fatalf("the order is %v; expected all of %v, beginning with %v", ordered, addresses, ranked[:2])
+			}
+			isInThirdSite := func(address string) bool { return !directory.SharesSite(address, ordered[:2]...) }
+			if slices.IndexFunc(ordered[2:], isInThirdSite) > 0 {
+				t.Fatalf("the first substitute in %v shares a home's site in %v", ordered, directory.ServerSites)
+			}
 		}
 		hasOtherSite := slices.ContainsFunc(addresses, func(address string) bool { return !directory.SharesSite(address, ranked[0]) })
 		if hasOtherSite && directory.SharesSite(ranked[0], ranked[1]) {

@@ -20,7 +20,7 @@ func (v *View) SetSites(directory *wire.Directory) {
 	}
 }
 
-// selectHomeGateways returns the two gateways that wire.Directory.SplitGateways makes a peer prefer, or nil elements when there
+// selectHomeGateways returns the two gateways that wire.Directory.OrderGateways makes a peer prefer, or nil elements when there
 // are fewer. The gateways must be sorted by address, which resolves ties as wire.RankGateways does.
 func selectHomeGateways(peerID uint64, gateways []*gateway) (homes [2]*gateway) {
 	homes = selectTopGateways(peerID, gateways, 0)

@@ -140,12 +140,12 @@ func (p *peerHandler) admitPeer(ctx context.Context, request *wire.HelloRequest)
 			return nil, err
 		}
 	}
-	listed, deferred := h.listPeerGateways(settings, p.principal.PeerID)
+	listed, ordered := h.listPeerGateways(settings, p.principal.PeerID)
 	return &wire.HelloResponse{
-		GatewayAddresses:         listed,
-		DeferredGatewayAddresses: deferred,
-		HeartbeatIntervalMs:      settings.heartbeatInterval.Milliseconds(),
-		RenewCertificate:         p.principal.NeedsRenewal,
+		GatewayAddresses:        listed,
+		OrderedGatewayAddresses: ordered,
+		HeartbeatIntervalMs:     settings.heartbeatInterval.Milliseconds(),
+		RenewCertificate:        p.principal.NeedsRenewal,
 	}, nil
 }
 

@@ -113,7 +113,7 @@ type settings struct {
 
 // listPeerGateways returns the gateways that a peer stores. A restored directory may list only gateways that no longer
 // exist, so this one is included before it has registered. An empty result leaves the peer's lists unchanged.
-func (h *Hub) listPeerGateways(current *settings, peerID uint64) (listed, deferred []string) {
+func (h *Hub) listPeerGateways(current *settings, peerID uint64) (listed, ordered []string) {
 	if current.directory == nil {
 		return nil, nil
 	}
@@ -121,7 +121,7 @@ func (h *Hub) listPeerGateways(current *settings, peerID uint64) (listed, deferr
 	if !slices.Contains(addresses, h.config.AdvertiseAddress) {
 		addresses = append(slices.Clone(addresses), h.config.AdvertiseAddress)
 	}
-	return current.directory.SplitGateways(peerID, addresses)
+	return current.directory.OrderGateways(peerID, addresses)
 }
 
 // New returns a hub. It accepts peers once Serve has been called, and either SetDirectory too or a timeout has passed.

@@ -143,9 +143,9 @@ func (h *Hub) runSession(ctx context.Context, s *session, sent *settings) {
 			ReconnectSpreadMs:   computeReconnectSpread(h.log.countOnlinePeers(), current.heartbeatInterval).Milliseconds(),
 		}
 		if current != sent {
-			listed, deferred := h.listPeerGateways(current, s.principal.PeerID)
-			if sentListed, sentDeferred := h.listPeerGateways(sent, s.principal.PeerID); !slices.Equal(listed, sentListed) || !slices.Equal(deferred, sentDeferred) {
-				request.GatewayAddresses, request.DeferredGatewayAddresses = listed, deferred
+			listed, ordered := h.listPeerGateways(current, s.principal.PeerID)
+			if sentListed, sentOrdered := h.listPeerGateways(sent, s.principal.PeerID); !slices.Equal(listed, sentListed) || !slices.Equal(ordered, sentOrdered) {
+				request.GatewayAddresses, request.OrderedGatewayAddresses = listed, ordered
 			}
 		}
 		pingCtx, cancel := context.WithTimeout(ctx, max(pingTimeoutIntervals*current.heartbeatInterval, minPingTimeout))

@@ -463,11 +463,11 @@ type HelloResponse struct {
 	GatewayAddresses    []string               `protobuf:"bytes,1,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	HeartbeatIntervalMs int64                  `protobuf:"varint,2,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	RenewCertificate    bool                   `protobuf:"varint,3,opt,name=renew_certificate,json=renewCertificate,proto3" json:"renew_certificate,omitempty"`
-	// The registered gateways that gateway_addresses omits, so that the peer's first two are in different sites. They rank last.
-	// The first five releases ignore them.
-	DeferredGatewayAddresses []string `protobuf:"bytes,570,rep,name=deferred_gateway_addresses,json=deferredGatewayAddresses,proto3" json:"deferred_gateway_addresses,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Every gateway, in the order in which the peer should prefer them; empty without sites. The first five releases ignore it and
+	// rank gateway_addresses, which therefore omits the gateways that would keep their first two from being the same.
+	OrderedGatewayAddresses []string `protobuf:"bytes,570,rep,name=ordered_gateway_addresses,json=orderedGatewayAddresses,proto3" json:"ordered_gateway_addresses,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HelloResponse) Reset() {
@@ -521,9 +521,9 @@ func (x *HelloResponse) GetRenewCertificate() bool {
 	return false
 }
 
-func (x *HelloResponse) GetDeferredGatewayAddresses() []string {
+func (x *HelloResponse) GetOrderedGatewayAddresses() []string {
 	if x != nil {
-		return x.DeferredGatewayAddresses
+		return x.OrderedGatewayAddresses
 	}
 	return nil
 }
@@ -634,9 +634,9 @@ type PingRequest struct {
 	// The time over which this gateway's peers spread the dials that replace a lost link. Valid if heartbeat_interval_ms is set.
 	ReconnectSpreadMs int64 `protobuf:"varint,440,opt,name=reconnect_spread_ms,json=reconnectSpreadMs,proto3" json:"reconnect_spread_ms,omitempty"`
 	// As in HelloResponse. Valid if gateway_addresses is set.
-	DeferredGatewayAddresses []string `protobuf:"bytes,570,rep,name=deferred_gateway_addresses,json=deferredGatewayAddresses,proto3" json:"deferred_gateway_addresses,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	OrderedGatewayAddresses []string `protobuf:"bytes,570,rep,name=ordered_gateway_addresses,json=orderedGatewayAddresses,proto3" json:"ordered_gateway_addresses,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *PingRequest) Reset() {
@@ -690,9 +690,9 @@ func (x *PingRequest) GetReconnectSpreadMs() int64 {
 	return 0
 }
 
-func (x *PingRequest) GetDeferredGatewayAddresses() []string {
+func (x *PingRequest) GetOrderedGatewayAddresses() []string {
 	if x != nil {
-		return x.DeferredGatewayAddresses
+		return x.OrderedGatewayAddresses
 	}
 	return nil
 }
@@ -2083,12 +2083,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x12former_certificate\x18\x05 \x01(\fR\x11formerCertificate\x12'\n" +
 	"\x0fcomputer_digest\x18\x06 \x01(\x06R\x0ecomputerDigest\x120\n" +
 	"\x14computer_boot_digest\x18\a \x01(\x06R\x12computerBootDigest\x12)\n" +
-	"\x10protocol_version\x18x \x01(\rR\x0fprotocolVersion\"\xdc\x01\n" +
+	"\x10protocol_version\x18x \x01(\rR\x0fprotocolVersion\"\xda\x01\n" +
 	"\rHelloResponse\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12+\n" +
-	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\x12=\n" +
-	"\x1adeferred_gateway_addresses\x18\xba\x04 \x03(\tR\x18deferredGatewayAddresses\"\xa9\x02\n" +
+	"\x11renew_certificate\x18\x03 \x01(\bR\x10renewCertificate\x12;\n" +
+	"\x19ordered_gateway_addresses\x18\xba\x04 \x03(\tR\x17orderedGatewayAddresses\"\xa9\x02\n" +
 	"\n" +
 	"PeerHealth\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1c\n" +
@@ -2101,12 +2101,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	" measured_uplink_bytes_per_second\x18\v \x01(\x03R\x1cmeasuredUplinkBytesPerSecond\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xde\x01\n" +
+	"\v_free_bytes\"\xdc\x01\n" +
 	"\vPingRequest\x12+\n" +
 	"\x11gateway_addresses\x18\x01 \x03(\tR\x10gatewayAddresses\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\x03R\x13heartbeatIntervalMs\x12/\n" +
-	"\x13reconnect_spread_ms\x18\xb8\x03 \x01(\x03R\x11reconnectSpreadMs\x12=\n" +
-	"\x1adeferred_gateway_addresses\x18\xba\x04 \x03(\tR\x18deferredGatewayAddresses\"\x8f\x01\n" +
+	"\x13reconnect_spread_ms\x18\xb8\x03 \x01(\x03R\x11reconnectSpreadMs\x12;\n" +
+	"\x19ordered_gateway_addresses\x18\xba\x04 \x03(\tR\x17orderedGatewayAddresses\"\x8f\x01\n" +
 	"\tFileEntry\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\fR\x06fileId\x12\x1e\n" +
 	"\n" +

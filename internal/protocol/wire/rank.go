@@ -28,18 +28,22 @@ func RankGateways(peerID uint64, addresses []string) []string {
 	return slices.Compact(ranked)
 }
 
-// SplitGateways divides addresses so that the first two of RankGateways(peerID, listed) are in different sites, if any two
-// are. deferred has the gateways that rank between those two. Peers of every release rank the list that they are given, so
-// this needs no change in them. d may be nil.
-func (d *Directory) SplitGateways(peerID uint64, addresses []string) (listed, deferred []string) {
-	if len(d.GetServerSites()) == 0 || len(addresses) <= 2 {
+// OrderGateways returns the fields of a HelloResponse. ordered takes the sites in turn, each in the peer's rendezvous order, so
+// that its first two are in different sites and its third in a further one. listed omits the gateways that rank between those
+// two, so that RankGateways(peerID, listed) begins with them too. Without sites, ordered is nil. d may be nil.
+func (d *Directory) OrderGateways(peerID uint64, addresses []string) (listed, ordered []string) {
+	if !slices.ContainsFunc(addresses, func(address string) bool { return d.GetSite(address) != "" }) || len(addresses) <= 2 {
 		return addresses, nil
 	}
 	ranked := RankGateways(peerID, addresses)
-	deferredCount := slices.IndexFunc(ranked[1:], func(address string) bool { return !d.SharesSite(address, ranked[0]) })
-	if deferredCount <= 0 {
-		return addresses, nil
+	rounds, siteCounts := map[string]int{}, map[string]int{}
+	for _, address := range ranked {
+		if site := d.GetSite(address); site != "" {
+			rounds[address] = siteCounts[site]
+			siteCounts[site]++
+		}
 	}
-	deferred = ranked[1 : 1+deferredCount]
-	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(deferred, address) }), deferred
+	ordered = slices.SortedStableFunc(slices.Values(ranked), func(left, right string) int { return cmp.Compare(rounds[left], rounds[right]) })
+	omitted := ranked[1:slices.Index(ranked, ordered[1])]
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(omitted, address) }), ordered
 }
