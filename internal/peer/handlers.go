@@ -17,6 +17,9 @@ const (
 	maxQueuedReadBytes     = 64 << 20
 )
 
+// maxInventoryWait is below the leaders' timeout. A peer that starts without a checkpoint then asks them to try again.
+const maxInventoryWait = 15 * time.Second
+
 // newMux returns the handlers of every peer method but Ping, which belongs to a link.
 func (d *daemon) newMux() *link.Mux {
 	mux := link.NewMux()
@@ -170,9 +173,14 @@ func (d *daemon) handleAppendFiles(_ context.Context, request *wire.AppendFilesR
 }
 
 // handleInventory refuses while the disk fails, because a leader would write off copies that may be only unreadable.
-func (d *daemon) handleInventory(_ context.Context, request *wire.InventoryRequest) (*wire.InventoryResponse, error) {
+func (d *daemon) handleInventory(ctx context.Context, request *wire.InventoryRequest) (*wire.InventoryResponse, error) {
 	if !d.store.GetHealth().Serving {
 		return nil, link.Errorf(link.CodeUnavailable, "disk of data directory %s is stalled or failing", d.directory)
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxInventoryWait)
+	defer cancel()
+	if err := d.store.WaitForShard(ctx, request.Shard); err != nil {
+		return nil, err
 	}
 	// A pack can fail or recover during the listing.
 	wasIncomplete := d.store.HasUnavailablePack(request.Shard)

@@ -167,7 +167,7 @@ func controlStoppedPeer(directory string, change Change) (Status, error) {
 		err = settings.save(directory)
 	}
 	status := newStatus(settings, stored, getDiskBytes(directory))
-	status.UsedBytes, status.MeasuredUplink, status.Lifetime = pack.MeasureBytes(directory), loadMeasurement(directory), loadTotals(directory)
+	status.UsedBytes, status.MeasuredUplink, status.Lifetime = pack.MeasureUsedBytes(directory), loadMeasurement(directory), loadTotals(directory)
 	budget, _ := loadBudget(directory, settings.MonthlyTrafficBytes, time.Now()) // A start would use the same substitute.
 	budget.chargeBytes(0, time.Now())
 	budget.setCap(settings.MonthlyTrafficBytes)

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"context"
+
 	"github.com/selwyn-commons/holdfast/internal/peer/pack"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -21,6 +23,7 @@ type Store interface {
 	Remove(request *wire.RemoveRequest) error
 	DropVolume(request *wire.DropVolumeRequest) error
 
+	WaitForShard(ctx context.Context, shard uint32) error
 	ListInventory(shard uint32) []*wire.VolumeInventory
 	ListDamagedVolumes(shard uint32) []*wire.VolumeInventory
 	ListStagedPlacements(shard uint32) []*wire.PlacementRequest

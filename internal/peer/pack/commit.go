@@ -90,6 +90,9 @@ func (p *pack) syncRecords(file File, records []record) error {
 	if err := p.checkUnchanged(file); err != nil {
 		return err
 	}
+	if err := p.invalidateSection(); err != nil {
+		return err
+	}
 	if err := p.log.writeRecords(file, records, p.allocateBlock); err != nil {
 		return err
 	}
@@ -141,6 +144,9 @@ func (p *pack) applyRecords(records []record) (err error) {
 		previous, ok := p.applyRecord(r)
 		if ok {
 			p.noteRecord(r)
+		}
+		if ok && r.kind == kindCopy {
+			p.noteNewCopy()
 		}
 		if r.kind == kindDrop {
 			p.updateCopyCount(0)

@@ -235,6 +235,7 @@ func (c *compaction) updatePack() {
 	}
 	p.entries, p.log = slices.Clone(p.entries), c.log
 	p.setSize(c.size)
+	p.setHoleBytes(0)
 	p.noteIndexChange()
 	p.pendingWork = pendingWork{hasUnsavedDamage: p.pendingWork.hasUnsavedDamage}
 	if p.size > p.computeLiveBytes() { // Files were removed after they were copied.

@@ -12,7 +12,7 @@ import (
 const identityCopyName = "identity"
 
 // storeFilePattern matches exactly the names that a store creates in its pack directory.
-var storeFilePattern = regexp.MustCompile(`^(probe|reserve|identity|\.identity\.tmp\d+|[0-9a-f]{16}(\.(pack|index)(\.tmp)?|-\d+-[0-9a-f]{8}\.staged))$`)
+var storeFilePattern = regexp.MustCompile(`^(probe|progress|reserve|identity|\.identity\.tmp\d+|[0-9a-f]{16}(\.(pack|index)(\.tmp)?|-\d+-[0-9a-f]{8}\.staged))$`)
 
 // isStoreFile reports whether a store creates files with this name. Any other file belongs to the operating system or
 // to another program, so it is never read, counted, moved or deleted.
@@ -57,11 +57,18 @@ func Destroy(dataDirectory string) error {
 }
 
 // MeasureBytes returns the total size of the readable packs in dataDirectory, without opening a store.
-func MeasureBytes(dataDirectory string) (totalBytes int64) {
+func MeasureBytes(dataDirectory string) int64 { return sumPacks(dataDirectory, fs.FileInfo.Size) }
+
+// MeasureUsedBytes is MeasureBytes without the packs' holes.
+func MeasureUsedBytes(dataDirectory string) int64 {
+	return sumPacks(dataDirectory, func(info fs.FileInfo) int64 { return min(info.Size(), getAllocatedBytes(info)) })
+}
+
+func sumPacks(dataDirectory string, getBytes func(fs.FileInfo) int64) (totalBytes int64) {
 	entries, _ := listStoreFiles(dataDirectory)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == packSuffix {
-			totalBytes += info.Size()
+			totalBytes += getBytes(info)
 		}
 	}
 	return totalBytes

@@ -23,8 +23,8 @@ func (p *pack) punchGarbage() {
 	p.mu.Lock()
 	pending := p.pendingWork
 	if pending.needsPunch && p.size > 0 && p.failure == nil {
-		p.visitLiveSpans(func(live span) { spans = append(spans, live) })
-		spans, p.pendingWork.needsPunch = append(spans, span{p.size, 0}), false
+		spans, p.pendingWork.needsPunch = p.listLiveSpans(), false
+		p.erasureCount++
 	}
 	p.mu.Unlock()
 	// A file that was restored underneath has other offsets, and an unsynced rename may be undone.
@@ -33,17 +33,34 @@ func (p *pack) punchGarbage() {
 	if len(spans) == 0 {
 		return
 	}
-	erased, isErased := map[span]bool{}, isSafe
+	erased, isErased := map[span]int64{}, isSafe
+	var totalHoleBytes int64
 	if isSafe {
 		for _, gap := range listGaps(spans) {
-			// A damaged index may have blocks in a gap, which stay until the compaction that it needs.
-			erased[gap] = pending.erasedSpans[gap] || p.withFile(func(file File) error { return eraseSpan(file, gap, !pending.needsRewrite) }) == nil
-			isErased = isErased && erased[gap]
+			holeBytes, isGapErased := pending.erasedSpans[gap]
+			isGapErased = isGapErased || p.withFile(func(file File) (err error) {
+				// A damaged index may have blocks in a gap, which stay until the compaction that it needs.
+				holeBytes, err = eraseSpan(file, gap, !pending.needsRewrite)
+				return err
+			}) == nil
+			if isGapErased {
+				erased[gap] = holeBytes
+			}
+			isErased, totalHoleBytes = isErased && isGapErased, totalHoleBytes+holeBytes
 		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pendingWork.erasedSpans, p.pendingWork.hasUnerasedGarbage = erased, !isErased
+	p.setHoleBytes(max(p.holeBytes, totalHoleBytes)) // A hole stays until the file is replaced.
+	p.erasureCount--
+	p.noteOutdatedSection()
+}
+
+// listLiveSpans ends with an empty span at the pack's end. It has the requirements of visitLiveSpans.
+func (p *pack) listLiveSpans() (spans []span) {
+	p.visitLiveSpans(func(live span) { spans = append(spans, live) })
+	return append(spans, span{p.size, 0})
 }
 
 // listGaps returns the ranges between spans, which it sorts.
@@ -60,16 +77,16 @@ func listGaps(spans []span) (gaps []span) {
 }
 
 // eraseSpan punches a hole over the whole blocks of gap. If overwrites is set, it overwrites what that leaves.
-func eraseSpan(file File, gap span, overwrites bool) error {
+func eraseSpan(file File, gap span, overwrites bool) (holeBytes int64, err error) {
 	end := gap.offset + gap.length
 	holeStart, holeEnd := alignUp(gap.offset, holeAlignment), end/holeAlignment*holeAlignment
 	if holeStart >= holeEnd || file.PunchHole(holeStart, holeEnd-holeStart) != nil {
 		holeStart, holeEnd = end, end
 	}
 	if !overwrites {
-		return nil
+		return holeEnd - holeStart, nil
 	}
-	return cmp.Or(zeroRange(file, gap.offset, holeStart), zeroRange(file, holeEnd, end))
+	return holeEnd - holeStart, cmp.Or(zeroRange(file, gap.offset, holeStart), zeroRange(file, holeEnd, end))
 }
 
 // zeroRange skips leading and trailing zeros, so that it repeats no erasure and does not extend the file. It needs no sync,

@@ -8,11 +8,13 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
+const largeFileBytes = 32 << 20
+
 func TestRemovalErasesBytesInLargePack(t *testing.T) {
 	for _, failingOperation := range []string{"none", "punch"} {
 		t.Run(failingOperation, func(t *testing.T) {
 			f := newFixture(t)
-			large, small, between, medium, last := makeFile(1, 1, smallPackBytes), makeFile(2, 2, 3000), makeFile(3, 3, 100), makeFile(4, 4, 600_000), makeFile(5, 5, 100)
+			large, small, between, medium, last := makeFile(1, 1, largeFileBytes), makeFile(2, 2, 3000), makeFile(3, 3, 100), makeFile(4, 4, 600_000), makeFile(5, 5, 100)
 			f.storeFiles(large, small, between, medium, last)
 			f.failOperation(failingOperation, errors.ErrUnsupported)
 			p := f.getPack(testVolume)
@@ -32,7 +34,7 @@ func TestRemovalErasesBytesInLargePack(t *testing.T) {
 
 func TestFailedErasureSchedulesCompaction(t *testing.T) {
 	f, removed := newFixture(t), makeFile(2, 2, 3000)
-	f.storeFiles(makeFile(1, 1, smallPackBytes), removed)
+	f.storeFiles(makeFile(1, 1, largeFileBytes), removed)
 	f.expectCode(f.removeFile(removed), link.CodeOK)
 	p := f.getPack(testVolume)
 	f.failOperation("write", errInjected)

@@ -26,6 +26,18 @@ type FileSystem interface {
 	EvictCache(path string) error
 }
 
+// StampReader is a FileSystem that reveals changes of a file without reading it. Only with one does a store keep a checkpoint.
+type StampReader interface {
+	ReadStamp(path string) (Stamp, error)
+}
+
+// Stamp is the attributes of a file that change with its content.
+type Stamp struct {
+	Size, ModifiedNanos int64
+	// AllocatedBytes is the file's disk space, or Size on a system that punches no holes.
+	AllocatedBytes int64
+}
+
 // File is an open file. Its methods may be called concurrently.
 type File interface {
 	io.ReaderAt
@@ -123,6 +135,15 @@ func (OSFileSystem) EvictCache(path string) error { return fsutil.EvictCache(pat
 func (OSFileSystem) GetFreeBytes(path string) (int64, error) {
 	freeBytes, _, err := fsutil.GetDiskSpace(path)
 	return freeBytes, err
+}
+
+// ReadStamp implements StampReader.
+func (OSFileSystem) ReadStamp(path string) (Stamp, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Stamp{}, err
+	}
+	return Stamp{Size: info.Size(), ModifiedNanos: info.ModTime().UnixNano(), AllocatedBytes: getAllocatedBytes(info)}, nil
 }
 
 // ListDirectory implements FileSystem.

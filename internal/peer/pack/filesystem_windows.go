@@ -2,6 +2,7 @@ package pack
 
 import (
 	"errors"
+	"io/fs"
 	"syscall"
 
 	"golang.org/x/sys/windows"
@@ -17,3 +18,5 @@ func IsDiskFull(err error) bool {
 func IsReadOnly(err error) bool {
 	return errors.Is(err, windows.ERROR_WRITE_PROTECT) || errors.Is(err, syscall.EROFS)
 }
+
+func getAllocatedBytes(info fs.FileInfo) int64 { return info.Size() }

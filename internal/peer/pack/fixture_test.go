@@ -119,6 +119,7 @@ func (f *fixture) losePower(seed uint64) {
 
 func (f *fixture) runBackgroundWork() {
 	for _, p := range f.listPacks() {
+		_ = p.loadOnce() // The pack remembers its failure.
 		p.maintain(context.Background())
 	}
 }

@@ -66,12 +66,6 @@ func (s *Store) estimateFreeBytes() int64 {
 	return max(limit-s.usedBytes.Load(), 0)
 }
 
-// isUsingRepairReserve reports whether the store is too full to get uploads.
-func (s *Store) isUsingRepairReserve() bool {
-	freeBytes := s.estimateFreeBytes()
-	return freeBytes <= (s.usedBytes.Load()+freeBytes)/wire.RepairReserveDivisor
-}
-
 func (s *Store) isNearQuota() bool {
 	quotaBytes := s.quotaBytes.Load()
 	return quotaBytes > 0 && quotaBytes-s.usedBytes.Load() < min(quotaBytes/quotaHeadroomDivisor, maxQuotaHeadroom)
@@ -149,7 +143,7 @@ func (s *Store) setFailing(err error) {
 }
 
 func (s *Store) runProbes(ctx context.Context) {
-	syncTime, wasUsingReserve, wasReplaced := time.Now().Add(rand.N(syncProbeInterval)), false, false
+	syncTime, wasReplaced := time.Now().Add(rand.N(syncProbeInterval)), false
 	for probeTime := (time.Time{}); ; {
 		select {
 		case <-ctx.Done():
@@ -182,13 +176,7 @@ func (s *Store) runProbes(ctx context.Context) {
 			s.setFailing(s.checkDisk())
 		}
 		s.updateFreeSpace()
-		isUsingReserve := s.isUsingRepairReserve()
-		if isUsingReserve && !wasUsingReserve {
-			for _, p := range s.listPacks() {
-				s.scheduleMaintenance(p)
-			}
-		}
-		wasUsingReserve = isUsingReserve
+		s.resumeCompactions()
 	}
 }
 
@@ -203,11 +191,7 @@ func (s *Store) hasStoreFiles() bool {
 
 // openProbeFile opens the file whose identity stands for the directory's.
 func (s *Store) openProbeFile() error {
-	path := filepath.Join(s.directory, probeFileName)
-	file, err := s.fileSystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.fileSystem.Create(path)
-	}
+	file, err := s.openOrCreateFile(probeFileName)
 	if err == nil {
 		s.probeFile.Store(&file)
 	}
@@ -269,12 +253,13 @@ func (s *Store) findChangedPacks() error {
 	s.reserveFileBytes.Store(0) // WriteWithReserve or another program may have changed it.
 	for _, p := range s.listRegisteredPacks() {
 		if _, found := slices.BinarySearch(names, filepath.Base(p.path)); !found {
+			_ = p.loadOnce() // The checkpoint may list it.
 			p.verifyIndex()
 		}
 	}
 	for _, name := range names {
 		if volumeID, ok := parsePackName(name); ok && !s.isLoading() {
-			s.getOrCreatePack(volumeID).findReturnedFile()
+			s.registerPack(volumeID).findReturnedFile()
 		}
 	}
 	return nil

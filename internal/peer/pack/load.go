@@ -29,12 +29,32 @@ func (p *pack) load() error {
 		content, err = &packContent{}, p.store.checkDirectory()
 	}
 	if err != nil {
+		content = nil
+	}
+	// A confirmed section gives way to the content in one step, so that no listing omits the pack.
+	p.mu.Lock()
+	isUnlisted := errors.Is(p.failure, errIndexNotLoaded) && !p.isListedFromCheckpoint
+	isConfirmed := p.confirmSection(content)
+	if err == nil {
+		p.adoptContent(content, isConfirmed)
+	}
+	p.mu.Unlock()
+	if err != nil {
 		p.setFailure(err)
 		p.salvageIndex()
-		return fmt.Errorf("load %s: %w", p.path, err)
+		err = fmt.Errorf("load %s: %w", p.path, err)
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	if offsets, _ := p.store.checkpoint.findSections(p.volumeID); isUnlisted || len(offsets) == 0 {
+		p.noteOutdatedSection()
+	} else if !isConfirmed {
+		_ = p.invalidateSection() // The next commit repeats it.
+	}
+	return err
+}
+
+// adoptContent makes a loaded pack usable. It has the requirements of setContent.
+func (p *pack) adoptContent(content *packContent, isErased bool) {
+	holeBytes := p.holeBytes
 	p.setContent(content)
 	p.failure, p.isSalvaged, p.incompleteFileSize = nil, false, 0
 	p.pendingWork = pendingWork{needsRewrite: content.log.isDamaged || content.isRestored, hasUnsavedDamage: content.isTruncated}
@@ -50,13 +70,17 @@ func (p *pack) load() error {
 	} else {
 		p.noteIndexChange()
 	}
-	return nil
+	if isErased {
+		p.skipErasure(holeBytes)
+	}
 }
 
 // setContent requires mu, and fileMu and writeMu exclusively.
 func (p *pack) setContent(content *packContent) {
 	p.log, p.index, p.readErrors = content.log.recordLog, content.index, nil
 	p.setSize(content.size)
+	p.setHoleBytes(0)
+	p.noteNewCopy()
 	p.updateCopyCount(countExtents(p.entries...))
 	p.discardWrites()
 	p.fileEpoch++

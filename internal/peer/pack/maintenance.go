@@ -20,14 +20,6 @@ const (
 	writeTimeout = 2 * time.Minute
 	// stagingTimeout ends a staged pack or a resumable write that receives no part.
 	stagingTimeout = time.Hour
-
-	// A pack with at most smallPackBytes of live data is compacted for any garbage. A larger one is compacted when
-	// garbage exceeds 1/garbageDivisor of its live data or could not be erased, or when the store lacks space.
-	smallPackBytes = 32 << 20
-	garbageDivisor = 16
-	// A compaction waits one second per compactionBytesPerSecond of live data, which batches deletes and bounds the
-	// rate at which one pack is rewritten.
-	compactionBytesPerSecond = 8 << 20
 )
 
 // pendingWork is what maintenance has yet to do for a pack.
@@ -41,8 +33,10 @@ type pendingWork struct {
 	hasUnsavedDamage bool
 	// hasUnerasedGarbage is set after a failed erasure, which a compaction replaces.
 	hasUnerasedGarbage bool
-	// erasedSpans are the unused ranges of the file that the last erasure left without data.
-	erasedSpans map[span]bool
+	// erasedSpans has the unused ranges of the file that the last erasure left without data, with the bytes of their holes.
+	erasedSpans map[span]int64
+	// garbageShare is the unused part of the file at the last visit of maintenance.
+	garbageShare float64
 }
 
 // noteGarbage requires mu.
@@ -76,13 +70,24 @@ func (s *Store) runMaintenance(ctx context.Context) {
 		packs := slices.Collect(maps.Keys(s.pendingPacks))
 		clear(s.pendingPacks)
 		s.pendingMu.Unlock()
-		slices.SortFunc(packs, compareVolumeIDs)
+		sortByGarbageShare(packs)
 		for _, p := range packs {
 			if ctx.Err() == nil && p.maintain(ctx) {
 				s.scheduleMaintenance(p)
 			}
 		}
 	}
+}
+
+// sortByGarbageShare puts first the packs whose compaction frees the most for its part of the budget.
+func sortByGarbageShare(packs []*pack) {
+	shares := make(map[*pack]float64, len(packs))
+	for _, p := range packs {
+		shares[p] = p.getGarbageShare()
+	}
+	slices.SortFunc(packs, func(left, right *pack) int {
+		return cmp.Or(cmp.Compare(shares[right], shares[left]), compareVolumeIDs(left, right))
+	})
 }
 
 // maintain does the work that is due, and reports whether more remains.
@@ -216,36 +221,4 @@ func (p *pack) visitLiveSpans(visit func(span)) {
 func (p *pack) computeLiveBytes() (liveBytes int64) {
 	p.visitLiveSpans(func(live span) { liveBytes += live.length })
 	return liveBytes
-}
-
-func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
-	p.writeMu.RLock()
-	p.lockCommits()
-	p.mu.Lock()
-	liveBytes := p.computeLiveBytes()
-	garbageBytes, unfinishedBytes, pending := p.size-liveBytes, p.computeUnfinishedBytes(), p.pendingWork
-	if garbageBytes <= 0 {
-		p.pendingWork.garbageTime = time.Time{}
-	}
-	p.mu.Unlock()
-	p.unlockCommits()
-	p.writeMu.RUnlock()
-
-	shouldCompact := garbageBytes > 0 && (pending.hasUnerasedGarbage || liveBytes <= smallPackBytes || garbageBytes > liveBytes/garbageDivisor || p.store.isUsingRepairReserve())
-	if !shouldCompact && !pending.needsRewrite {
-		return false, nil
-	}
-	delay := time.Duration(liveBytes/compactionBytesPerSecond) * time.Second
-	if pending.compaction.isWaiting() || unfinishedBytes > maxRelocatedBytes || (garbageBytes < liveBytes && time.Since(pending.garbageTime) < delay) {
-		return true, nil
-	}
-	if freeBytes, err := p.store.getAvailableBytes(); err == nil && freeBytes < liveBytes {
-		return true, nil
-	}
-	if err = p.compact(ctx); err != nil && !IsDiskFull(err) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.pendingWork.compaction.recordFailure()
-	}
-	return false, err
 }

@@ -25,8 +25,8 @@ type memoryFileSystem struct {
 	// hidesFullDisk makes GetFreeBytes report space that is not there.
 	hidesFullDisk bool
 	// intercept runs before each operation, without the lock. Its error fails the operation.
-	intercept            func(operation string) error
-	readBytes, openCount int64
+	intercept                          func(operation string) error
+	readBytes, writtenBytes, openCount int64
 }
 
 // memoryInode stores sectors that are never modified, so that a sync only copies references.
@@ -39,6 +39,8 @@ type memoryInode struct {
 	cachedSectors map[int64]bool
 	// hasWriteError fails the next sync.
 	hasWriteError bool
+	// modifiedNanos changes only when a test sets it, as on a file system whose clock is coarse or whose attributes are lost.
+	modifiedNanos int64
 }
 
 func newMemoryFileSystem() *memoryFileSystem {
@@ -98,7 +100,7 @@ func (m *memoryFileSystem) losePower(random *rand.Rand) *memoryFileSystem {
 				}
 			}
 		}
-		result.files[path] = &memoryInode{sectors, maps.Clone(sectors), size, size, 0, nil, false}
+		result.files[path] = &memoryInode{sectors, maps.Clone(sectors), size, size, 0, nil, false, inode.modifiedNanos}
 	}
 	result.synced = maps.Clone(result.files)
 	return result
@@ -108,6 +110,21 @@ func (m *memoryFileSystem) computeAllocatedBytes() (byteCount int64) {
 	for _, inode := range m.files {
 		byteCount += int64(len(inode.sectors)) * sectorSize
 	}
+	return byteCount
+}
+
+// computePackBytes returns the space that the packs occupy.
+func (m *memoryFileSystem) computePackBytes() (byteCount int64) {
+	for path, inode := range m.files {
+		if filepath.Ext(path) == packSuffix {
+			byteCount += int64(len(inode.sectors)) * sectorSize
+		}
+	}
+	return byteCount
+}
+
+func (m *memoryFileSystem) getReadBytes() (byteCount int64) {
+	m.update(func() { byteCount = m.readBytes })
 	return byteCount
 }
 
@@ -168,6 +185,18 @@ func (m *memoryFileSystem) ListDirectory(path string) (names []string, err error
 	return names, err
 }
 
+func (m *memoryFileSystem) ReadStamp(path string) (stamp Stamp, err error) {
+	err = m.execute("stamp", path, func() error {
+		inode := m.files[path]
+		if inode == nil {
+			return fs.ErrNotExist
+		}
+		stamp = Stamp{inode.size, inode.modifiedNanos, int64(len(inode.sectors)) * sectorSize}
+		return nil
+	})
+	return stamp, err
+}
+
 func (m *memoryFileSystem) SyncDirectory(path string) error {
 	return m.execute("sync-directory", path, func() error { m.synced = maps.Clone(m.files); return nil })
 }
@@ -223,6 +252,7 @@ func (*memoryFile) ReadCached([]byte, int64) bool { return false }
 func (f *memoryFile) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 	err = f.execute("write", func() error {
 		m := f.fileSystem
+		m.writtenBytes += int64(len(data))
 		for byteCount < len(data) {
 			position, sector := offset+int64(byteCount), make([]byte, sectorSize)
 			if copy(sector, f.inode.sectors[position/sectorSize]) == 0 && m.capacity > 0 && m.computeAllocatedBytes() >= m.capacity {

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 )
@@ -50,11 +51,13 @@ func (l *limiter) getOldestAge() (age time.Duration) {
 // monitor is a FileSystem that bounds concurrency and reveals stalled operations.
 type monitor struct {
 	inner                FileSystem
+	stampReader          StampReader // nil unless inner is one
 	reads, writes, syncs *limiter
 }
 
 func newMonitor(inner FileSystem) *monitor {
-	return &monitor{inner, newLimiter(maxConcurrentReads), newLimiter(maxConcurrentWrites), newLimiter(maxConcurrentSyncs)}
+	stampReader, _ := inner.(StampReader)
+	return &monitor{inner, stampReader, newLimiter(maxConcurrentReads), newLimiter(maxConcurrentWrites), newLimiter(maxConcurrentSyncs)}
 }
 
 // getOldestAges returns how long the oldest unfinished read has run, and the oldest write or sync.
@@ -107,6 +110,14 @@ func (m *monitor) GetFreeBytes(path string) (int64, error) {
 func (m *monitor) EvictCache(path string) error {
 	defer m.reads.release(m.reads.acquire())
 	return m.inner.EvictCache(path)
+}
+
+func (m *monitor) ReadStamp(path string) (Stamp, error) {
+	if m.stampReader == nil {
+		return Stamp{}, errors.ErrUnsupported
+	}
+	defer m.reads.release(m.reads.acquire())
+	return m.stampReader.ReadStamp(path)
 }
 
 type monitoredFile struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -17,9 +18,10 @@ type pack struct {
 	volumeID uint64
 	path     string
 	isStaged bool
-	// existedAtStart is set for the packs whose index firstLoad reads.
-	existedAtStart bool
-	firstLoad      sync.Once
+	// startup is nil unless the pack existed at start.
+	startup *packStartup
+	// sectionOutdatedAt is the time from the store's openTime to the last change that the checkpoint lacks, or 0.
+	sectionOutdatedAt atomic.Int64
 
 	// activateMu serializes the activation, suspension and inheritance of the volume's staged packs.
 	activateMu sync.Mutex
@@ -42,6 +44,7 @@ type pack struct {
 	mu sync.Mutex
 	index
 	size          int64 // end of the last allocation; 0 while there is no file
+	holeBytes     int64 // the part of size that is known to occupy no disk space, and so no quota
 	copyCount     int64 // entries with an extent, as included in the store's tombstoneBytes
 	commitQueue   []*commitRequest
 	writes        map[writeKey]*write
@@ -55,6 +58,10 @@ type pack struct {
 	failure error
 	// isSalvaged is set with failure if the index holds what was readable of the file. Its copies are served and listed.
 	isSalvaged bool
+	// isListedFromCheckpoint is set with failure until the first load. The index's copies are listed, but not served.
+	isListedFromCheckpoint bool
+	// erasureCount is the number of running erasures.
+	erasureCount int
 	// incompleteFileSize is the size at which a reload last found the file incomplete, plus one.
 	incompleteFileSize int64
 	// readErrors has the copies whose last read met an I/O error, or may have before the load. Maintenance reads them again.
@@ -74,6 +81,12 @@ func (p *pack) unlockCommits() { <-p.commitLock }
 func (p *pack) setSize(size int64) {
 	p.store.usedBytes.Add(size - p.size)
 	p.size = size
+}
+
+// setHoleBytes requires mu.
+func (p *pack) setHoleBytes(holeBytes int64) {
+	p.store.usedBytes.Add(p.holeBytes - holeBytes)
+	p.holeBytes = holeBytes
 }
 
 // allocateBlock is exempt from the quota, so that a full peer can store tombstones.
@@ -112,7 +125,10 @@ func (p *pack) setFailure(err error) {
 }
 
 // isListed reports whether the index's copies belong in inventories. It requires mu.
-func (p *pack) isListed() bool { return p.failure == nil || p.isSalvaged }
+func (p *pack) isListed() bool { return p.failure == nil || p.isSalvaged || p.isListedFromCheckpoint }
+
+// isUnavailable reports whether the pack may have copies that its index lacks. It requires mu.
+func (p *pack) isUnavailable() bool { return p.failure != nil && !p.isListedFromCheckpoint }
 
 // checkFileSize fails if the file has bytes beyond the last allocation, as when another program has put a file in its
 // place. A write would overwrite them. It requires writeMu.

@@ -99,11 +99,7 @@ func (p *pack) markDamaged(entry record, cause error) bool {
 
 // ListInventory returns the volumes of a shard that have an intact copy, in order of volume ID.
 func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
-	for _, p := range s.listRegisteredPacks() {
-		if wire.GetVolumeShard(p.volumeID) != shard {
-			continue
-		}
-		_ = p.loadOnce() // A pack that fails to load lists nothing.
+	for _, p := range s.listShardPacks(shard) {
 		if inventory := p.getInventory(); len(inventory.Generations) > 0 {
 			volumes = append(volumes, inventory)
 		}
@@ -113,23 +109,17 @@ func (s *Store) ListInventory(shard uint32) (volumes []*wire.VolumeInventory) {
 
 // HasUnavailablePack reports whether ListInventory may omit copies of a shard, because a pack or a copy in it is unreadable.
 func (s *Store) HasUnavailablePack(shard uint32) bool {
-	return slices.ContainsFunc(s.listRegisteredPacks(), func(p *pack) bool {
-		if wire.GetVolumeShard(p.volumeID) != shard {
-			return false
-		}
-		_ = p.loadOnce() // The pack remembers its failure.
-		_, failure := p.checkFile()
-		return failure != nil || p.hasReadErrors()
+	return slices.ContainsFunc(s.listShardPacks(shard), func(p *pack) bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.isUnavailable() || len(p.readErrors) > 0
 	})
 }
 
 // ListDamagedVolumes returns the volumes of a shard that have a damaged copy, with the generations of those copies.
 func (s *Store) ListDamagedVolumes(shard uint32) (volumes []*wire.VolumeInventory) {
-	for _, p := range s.listRegisteredPacks() {
-		if wire.GetVolumeShard(p.volumeID) != shard {
-			continue
-		}
-		if generations := s.ListDamagedCopies(p.volumeID); !generations.IsEmpty() {
+	for _, p := range s.listShardPacks(shard) {
+		if generations := p.listDamagedCopies(); !generations.IsEmpty() {
 			volumes = append(volumes, &wire.VolumeInventory{VolumeId: p.volumeID, Generations: []byte(generations)})
 		}
 	}
@@ -156,13 +146,18 @@ func (p *pack) listGenerations() seqset.Set {
 
 // ListDamagedCopies returns the generations of a volume's copies that failed verification or stay unreadable, and are still stored.
 func (s *Store) ListDamagedCopies(volumeID uint64) seqset.Set {
-	var generations []uint64
 	if p := s.getPack(volumeID); p != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		for _, entry := range p.selectEntries(kindDamaged) {
-			generations = append(generations, entry.generation)
-		}
+		return p.listDamagedCopies()
+	}
+	return ""
+}
+
+func (p *pack) listDamagedCopies() seqset.Set {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var generations []uint64
+	for _, entry := range p.selectEntries(kindDamaged) {
+		generations = append(generations, entry.generation)
 	}
 	slices.Sort(generations)
 	return seqset.Of(generations...)
@@ -201,28 +196,4 @@ func (s *Store) ListFiles(request *wire.ListFilesRequest) (*wire.ListFilesRespon
 		}
 	}
 	return response, nil
-}
-
-// Locate returns the copies of the given files, in any volume. It includes damaged ones, whose intact chunks are readable.
-func (s *Store) Locate(encodedIDs [][]byte) (files []*wire.LocatedFile, err error) {
-	// Gateways probe a peer with an empty request, which must not wait for the disk.
-	if len(encodedIDs) == 0 {
-		return nil, nil
-	}
-	fileIDs := make([]crypt.FileID, len(encodedIDs))
-	for i, encoded := range encodedIDs {
-		if fileIDs[i], err = parseFileID(encoded); err != nil {
-			return nil, err
-		}
-	}
-	for _, p := range s.listPacks() {
-		p.mu.Lock()
-		for _, fileID := range fileIDs {
-			if entry := p.findEntry(fileID); hasExtent(entry) && p.isListed() {
-				files = append(files, &wire.LocatedFile{VolumeId: p.volumeID, File: makeFileEntry(entry)})
-			}
-		}
-		p.mu.Unlock()
-	}
-	return files, nil
 }

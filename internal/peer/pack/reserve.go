@@ -3,7 +3,6 @@ package pack
 import (
 	"crypto/rand"
 	"errors"
-	"io/fs"
 	"path/filepath"
 )
 
@@ -53,11 +52,7 @@ func (s *Store) resizeReserve() error {
 	if err := s.checkDirectory(); err != nil || !s.canGrowReserve() {
 		return err
 	}
-	path := filepath.Join(s.directory, reserveFileName)
-	file, err := s.fileSystem.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.fileSystem.Create(path)
-	}
+	file, err := s.openOrCreateFile(reserveFileName)
 	if err != nil {
 		return err
 	}

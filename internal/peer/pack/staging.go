@@ -93,6 +93,7 @@ func (p *pack) endStaging() {
 	p.failure, p.index = errStagingEnded, index{}
 	p.discardWrites()
 	p.setSize(0)
+	p.setHoleBytes(0)
 	p.updateCopyCount(0)
 }
 
@@ -186,6 +187,9 @@ func (p *pack) checkReplaceable() error {
 // It requires writeMu exclusively. The caller syncs the directory.
 func (p *pack) replaceFile(source string, update func()) error {
 	if err := p.store.checkDirectory(); err != nil {
+		return err
+	}
+	if err := p.invalidateSection(); err != nil {
 		return err
 	}
 	p.fileMu.Lock()

@@ -4,6 +4,7 @@
 //   - A record becomes visible, and its request succeeds, only after the record and its data are synced.
 //   - Live bytes are never overwritten, and offsets are not reused within one file.
 //   - Only Remove, DropVolume and a newer copy of the same file end a copy.
+//   - The checkpoint only lists copies. No read, proof or write relies on it.
 //   - No bytes are discarded or overwritten because of an I/O error.
 //
 // Store's methods may be called concurrently. Their errors carry link codes.
@@ -27,11 +28,12 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/fsutil"
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // Options configures a Store.
 type Options struct {
-	// QuotaBytes bounds the total size of the packs. Zero means unlimited.
+	// QuotaBytes bounds the total size of the packs, without their holes. Zero means unlimited.
 	QuotaBytes int64
 	// KeptFreeBytes is the free disk space that appends leave. At least 1 MiB is left.
 	KeptFreeBytes int64
@@ -48,6 +50,8 @@ type Store struct {
 	fileSystem    *monitor
 	handles       handleCache
 	logger        *slog.Logger
+	locator       locator
+	progress      progressFile
 
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -71,8 +75,12 @@ type Store struct {
 	// lastFullTime is when a request last failed with CodeFull, or nil.
 	lastFullTime atomic.Pointer[time.Time]
 
-	unloadedPackCount atomic.Int64
-	loaded            chan struct{}
+	unlistedPackCount atomic.Int64
+	// listingLock is a mutex that can be waited for in a select. It is taken before any lock of a pack.
+	listingLock      chan struct{}
+	checkpoint       checkpointFile
+	checkpointWakeup chan struct{}
+	loaded           chan struct{}
 
 	reserveMu             sync.Mutex           // serializes reserveBytes
 	probeMu               sync.Mutex           // serializes probeDisk
@@ -95,6 +103,9 @@ type Store struct {
 	// diskCapacityBytes is the usedBytes at which the disk would be full, as of the last probe. It is 0 before the first.
 	diskCapacityBytes atomic.Int64
 	isReadOnly        atomic.Bool
+	// hasDeferredCompaction is set while a compaction waits for the next day's budget. wasOverQuota belongs to the probes.
+	hasDeferredCompaction atomic.Bool
+	wasOverQuota          bool
 }
 
 // Open finds the packs in dataDirectory, and starts the reading of their indexes, compaction, scrubbing and disk probes.
@@ -106,7 +117,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
-	for _, run := range []func(context.Context){s.loadRemainingPacks, s.runMaintenance, s.runScrubber, s.runProbes} {
+	for _, run := range []func(context.Context){s.loadRemainingPacks, s.runMaintenance, s.runScrubber, s.runProbes, s.runCheckpoints} {
 		s.workers.Go(func() { run(ctx) })
 	}
 	return s, nil
@@ -129,10 +140,13 @@ func newStore(dataDirectory string, options Options) (*Store, error) {
 		pendingPacks:      map[*pack]struct{}{},
 		maintenanceWakeup: make(chan struct{}, 1),
 		loaded:            make(chan struct{}),
+		listingLock:       make(chan struct{}, 1),
+		checkpointWakeup:  make(chan struct{}, 1),
 		probeWakeup:       make(chan struct{}, 1),
 		replaced:          make(chan struct{}, 1),
 		openTime:          time.Now(),
 	}
+	s.checkpoint.store = s
 	s.SetQuota(options.QuotaBytes)
 	s.SetKeptFreeBytes(options.KeptFreeBytes)
 	s.handles.fileSystem, s.handles.writeCounts = s.fileSystem, map[string]int{}
@@ -140,11 +154,12 @@ func newStore(dataDirectory string, options Options) (*Store, error) {
 		s.closeFiles()
 		return nil, fmt.Errorf("open pack directory %s: %w", directory, err)
 	}
+	s.loadProgress()
 	s.updateFreeSpace()
 	return s, nil
 }
 
-// Close waits for running requests and background work, and closes all files. It writes nothing.
+// Close waits for running requests and background work, completes the checkpoint, and closes all files.
 func (s *Store) Close() {
 	s.cancel()
 	s.workers.Wait()
@@ -219,6 +234,11 @@ func (s *Store) getOrCreatePack(volumeID uint64) *pack {
 	if p := s.getPack(volumeID); p != nil {
 		return p
 	}
+	return s.registerPack(volumeID)
+}
+
+// registerPack is getOrCreatePack without the load.
+func (s *Store) registerPack(volumeID uint64) *pack {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.packs[volumeID] == nil {
@@ -236,11 +256,31 @@ func (s *Store) listRegisteredPacks() []*pack {
 	return slices.SortedFunc(maps.Values(s.packs), compareVolumeIDs)
 }
 
-// listPacks returns the packs once every index is loaded.
+// selectShardPacks is listRegisteredPacks for one shard.
+func (s *Store) selectShardPacks(shard uint32) (packs []*pack) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for volumeID, p := range s.packs {
+		if wire.GetVolumeShard(volumeID) == shard {
+			packs = append(packs, p)
+		}
+	}
+	slices.SortFunc(packs, compareVolumeIDs)
+	return packs
+}
+
+// listShardPacks returns a shard's packs once their copies are known.
+func (s *Store) listShardPacks(shard uint32) []*pack {
+	packs := s.selectShardPacks(shard)
+	_ = s.waitUntilListed(context.Background(), packs) // Only the context fails it.
+	return packs
+}
+
+// listPacks returns the packs once their copies are known. It lets the inventories go first.
 func (s *Store) listPacks() []*pack {
 	packs := s.listRegisteredPacks()
-	for _, p := range packs {
-		_ = p.loadOnce() // The pack remembers its failure.
+	for index := range packs {
+		_ = s.waitUntilListed(context.Background(), packs[index:index+1]) // Only the context fails it.
 	}
 	return packs
 }

@@ -5,7 +5,7 @@ type VolumeUsage struct {
 	VolumeID uint64
 	// FileCount is the number of intact copies, and ExtentBytes the space of all copies, damaged ones included.
 	FileCount, ExtentBytes int64
-	// PackBytes is the volume's share of the quota, which includes the index and garbage.
+	// PackBytes is the length of the volume's pack, which includes the index, garbage and holes.
 	PackBytes int64
 	// IsUnavailable is set while the pack cannot be read, so that its content is unknown.
 	IsUnavailable bool
@@ -30,7 +30,7 @@ func (s *Store) HasExtents(volumeID uint64) bool {
 func (p *pack) measureUsage() VolumeUsage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	usage := VolumeUsage{VolumeID: p.volumeID, PackBytes: p.size, IsUnavailable: p.failure != nil}
+	usage := VolumeUsage{VolumeID: p.volumeID, PackBytes: p.size, IsUnavailable: p.isUnavailable()}
 	for i := range p.entries {
 		if hasExtent(p.entries[i]) {
 			usage.ExtentBytes += p.entries[i].getExtentSize()
@@ -55,7 +55,7 @@ func (s *Store) SetKeptFreeBytes(keptFreeBytes int64) {
 func (s *Store) ListVolumeIDs() (volumeIDs []uint64) {
 	for _, p := range s.listPacks() {
 		p.mu.Lock()
-		if len(p.entries) > 0 || p.failure != nil {
+		if len(p.entries) > 0 || p.isUnavailable() {
 			volumeIDs = append(volumeIDs, p.volumeID)
 		}
 		p.mu.Unlock()
