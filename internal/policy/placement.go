@@ -171,13 +171,6 @@ func (p *Planner) HasFurtherUploadHolder(holders []PeerIndex, volumeBytes int64)
 	})
 }
 
-// HasCapacity reports whether a search for a new holder of a last copy of volumeBytes would find capacity on a peer.
-func (p *Planner) HasCapacity(index PeerIndex, volumeBytes int64) bool {
-	p.loads = extendSlice(p.loads, p.population.countPeers())
-	return (&pricing{volumeBytes: volumeBytes}).hasCapacity(&p.population.profiles[index], p.loads[index]) &&
-		p.population.peers[index].space.hasRoom(volumeBytes, 0)
-}
-
 // prepareAddition sets p.set to the holders of an existing volume and returns a search for one more.
 func (p *Planner) prepareAddition(holders []PeerIndex, volumeBytes int64) search {
 	p.set.loadHolders(p.population, holders)

@@ -102,7 +102,7 @@ func (p *Planner) PlanRepairs(volumes []Volume) []Transfer {
 	var transfers []Transfer
 	var blocked []*Volume
 	p.planCount, p.blockedNeeds, p.scoreCount = p.planCount+1, p.blockedNeeds[:0], 0
-	clear(p.roomRankings)
+	p.ForgetRoom()
 	for _, repair := range p.repairs {
 		if p.IsAtTransferLimit(repair.urgency) {
 			break

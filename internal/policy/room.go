@@ -90,8 +90,16 @@ func (p *Planner) restrictToRoom(s *search) bool {
 	return len(s.candidates) > 0
 }
 
-// HasCapacityAfterPlan reports whether HasCapacity holds for any online peer that accepts copies. The population and the loads must
-// not have changed since PlanRepairs.
-func (p *Planner) HasCapacityAfterPlan(volumeBytes int64) bool {
-	return p.restrictToRoom(&search{pricing: pricing{volumeBytes: volumeBytes}})
+// ForgetRoom must precede HasCandidateWithRoom if the population or the loads have changed since PlanRepairs.
+func (p *Planner) ForgetRoom() {
+	p.loads = extendSlice(p.loads, p.population.countPeers())
+	clear(p.roomRankings)
+}
+
+// HasCandidateWithRoom reports whether an online, accepting peer other than excluded has room for a last copy of volumeBytes.
+func (p *Planner) HasCandidateWithRoom(volumeBytes int64, excluded []PeerIndex) bool {
+	s := search{pricing: pricing{volumeBytes: volumeBytes}}
+	return p.restrictToRoom(&s) && slices.ContainsFunc(p.listCandidates(&s), func(index PeerIndex) bool {
+		return p.computeRoom(index, roomRule{}) >= max(volumeBytes, 1) && !slices.Contains(excluded, index)
+	})
 }

@@ -31,7 +31,7 @@ func TestPlanWithoutRoomSearchesNoCandidates(t *testing.T) {
 	if planner.random.Uint64() != expected.random.Uint64() {
 		t.Error("the plan searched the candidates, although none has room")
 	}
-	if planner.HasCapacityAfterPlan(1001) || !planner.HasCapacityAfterPlan(1000) {
+	if planner.HasCandidateWithRoom(1001, nil) || !planner.HasCandidateWithRoom(1000, nil) {
 		t.Error("expected capacity for 1,000 bytes, and not for more")
 	}
 	population.SetSpace(1999, 0, 1e9)

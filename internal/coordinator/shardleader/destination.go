@@ -148,13 +148,25 @@ func (s *volumeState) areUndeliveredCopiesOverdue() bool {
 }
 
 // hasOutsideDestination reports whether a peer that is no holder could take a copy of a generation, other than excludedID.
-// The planner must be locked.
+// It is for use during planRepairs.
 func (t *transferScheduler) hasOutsideDestination(state *volumeState, generation, excludedID uint64) bool {
-	repairBytes := estimateBytes(state.volume, state.work.belowFloor)
-	return t.index.listFilesWithFreeSlot(state.volume).Contains(generation) && slices.ContainsFunc(t.index.peerList, func(peer *peerState) bool {
-		return peer.ID != excludedID && peer.IsOnline() && peer.Accepting && state.volume.FindPeer(peer.ID) == nil && !state.isFailedDestination(peer.ID) &&
-			t.placer.planner.HasCapacity(peer.Index, repairBytes)
-	})
+	var excluded []policy.PeerIndex
+	exclude := func(peerID uint64) {
+		if peer := t.index.peers[peerID]; peer != nil {
+			excluded = append(excluded, peer.Index)
+		}
+	}
+	exclude(excludedID)
+	for _, holder := range state.volume.Holders {
+		exclude(holder.PeerID)
+	}
+	for peerID := range state.failedDestinations {
+		if state.isFailedDestination(peerID) {
+			exclude(peerID)
+		}
+	}
+	return t.index.listFilesWithFreeSlot(state.volume).Contains(generation) &&
+		t.placer.planner.HasCandidateWithRoom(estimateBytes(state.volume, state.work.belowFloor), excluded)
 }
 
 // canAbandonDestination reports whether a repair may give up a slow destination for another peer. It may not after

@@ -78,6 +78,7 @@ func (r *repairScheduler) planRepairs(ctx context.Context, table *peertable.Tabl
 	var volumes []policy.Volume
 	// generations holds the file that each of volumes describes.
 	var generations []uint64
+	r.placer.planner.ForgetRoom()
 	for _, state := range states {
 		for _, generation := range r.listRepresentativeFiles(state) {
 			volumes, generations = append(volumes, r.describeFile(state, generation)), append(generations, generation)

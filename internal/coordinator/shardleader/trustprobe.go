@@ -22,8 +22,7 @@ const (
 
 // lacksDestination reports whether no accepting peer can take a file. The planner must have been locked since its plan.
 func (r *repairScheduler) lacksDestination(state *volumeState, generation uint64) bool {
-	hasOutsideDestination := r.placer.planner.HasCapacityAfterPlan(estimateBytes(state.volume, state.work.belowFloor)) && r.transfers.hasOutsideDestination(state, generation, 0)
-	return !hasOutsideDestination && !slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool {
+	return !r.transfers.hasOutsideDestination(state, generation, 0) && !slices.ContainsFunc(state.volume.Holders, func(holder catalog.Holder) bool {
 		peer := r.index.peers[holder.PeerID]
 		return peer.IsOnline() && peer.Accepting && !state.isFailedDestination(peer.ID) && r.index.listReceivableFiles(state.volume, &holder).Contains(generation)
 	})
