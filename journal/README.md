@@ -15,6 +15,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Enforcing the copy limit](copy-limit.md)
 - [Observations about copies, repeated under starvation](copies-under-starvation.md)
 - [Priority for the repair of a last reachable copy](repair-priority.md)
+- [The rate of repair: buffers, the leaders' budget, and one read for several copies](repair-transport.md)
 - [Resuming a large file's repair](repair-resumption.md)
 - [The simulation of repair's progress](repair-simulation.md)
 - [Repair bytes of a replayed evening, before and after the fixes of repair](repair-bytes-of-an-evening.md)

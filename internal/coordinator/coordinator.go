@@ -78,6 +78,7 @@ type coordinator struct {
 	// fileLeases and nameLeases grant the leases of all shards in leaders.
 	fileLeases, nameLeases *lease.Server
 	absenceQueries         *batch.Batcher[absenceQuery, string]
+	transferCapacities     *capacityTable
 	// bootstrapMutex serializes Bootstrap calls.
 	bootstrapMutex sync.Mutex
 	// isBootstrapped is set if this process created its replicas, which then cannot be old.
@@ -134,6 +135,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	// A cold start asks outdated gateways for a log too.
 	c.pool = compat.NewPool(authority, logstore.ReportMethod.ID)
 	c.upgrader, c.absenceQueries = c.newUpgrader(), newAbsenceBatcher(network{c}.findGateway)
+	c.transferCapacities = newCapacityTable(network{c}.findGateway)
 	c.indexBudget.Store(config.IndexedFiles)
 	defer c.pool.Close()
 	c.forwardingPool = compat.NewPool(authority)

@@ -125,7 +125,8 @@ func (c *coordinator) runShardLeader(ctx, raftTerm context.Context, group *conse
 		Group: group, RaftTerm: raftTerm, Shard: group.StateMachine().(*catalog.Shard), PeerTable: current.PeerTable, Network: c.newShardNetwork(group, monitor),
 		Settings: current.settings, Logger: c.config.Logger.With("shard", shard), Seed: seed, Background: c.background,
 		ReleaseReferences: func(ctx context.Context) { c.requestRelease(ctx, shard) }, AdvanceTakedown: c.requestTakedownStep,
-		GetStoredBytes: func() int64 { return c.estimateStoredBytes(current.settings.ShardCount) },
+		GetTransferCapacity: c.transferCapacities.getTotal,
+		GetStoredBytes:      func() int64 { return c.estimateStoredBytes(current.settings.ShardCount) },
 	})
 	worker.Go(func() { c.requestMoveCompletions(ctx, shard, group.StateMachine().(*catalog.Shard)) })
 	if shard == 0 {

@@ -13,7 +13,7 @@ Transfers to healthy peers ended and those to a hung one stayed, so the hung one
 
 ## What remains
 
-Four hung destinations still take a source's four transfers: 54 of 60 last copies wait in `TestFourHungDestinationsLeaveSourceToOtherLastCopies`. One suffices where the source's backlog allows its shard only one transfer, although other shards then use the uplink.
+A repair's [extra destinations](../repair-transport.md) go on without a hung one. Where the slots permit none, four hung destinations still take a source's four transfers: 54 of 60 last copies wait in `TestFourHungDestinationsLeaveSourceToOtherLastCopies`. One suffices where the source's backlog allows its shard only one transfer, although other shards then use the uplink.
 The leader sees no progress within a batch, so it cannot tell a hung destination from a slow source. Two further changes were considered, and not built:
 
 - Freeing an overdue transfer's share of the source's budget would let a slow source reserve slots for all of its volumes.

@@ -60,10 +60,12 @@ type cleanupPlan struct {
 	// excess is the files that have more slots than the copy limit.
 	excess   seqset.Set
 	canPurge bool
+	// hasRetainedStage keeps the volume's work until that holder is fenced or used.
+	hasRetainedStage bool
 }
 
 func (p cleanupPlan) isEmpty() bool {
-	return len(p.requests)+len(p.emptyHolders)+len(p.unusedSlots) == 0 && p.excess.IsEmpty() && !p.canPurge
+	return len(p.requests)+len(p.emptyHolders)+len(p.unusedSlots) == 0 && p.excess.IsEmpty() && !p.canPurge && !p.hasRetainedStage
 }
 
 // cleanupScheduler starts the requests, evictions and purges that volumes need. Only the maintenance goroutine may use it.
@@ -79,13 +81,15 @@ type cleanupScheduler struct {
 func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 	volume := state.volume
 	hasTooManyHolders := len(volume.Holders)-volume.CountUnexpired() > maxExpiredHolders
-	plan.excess = state.excess
+	retained := c.index.findRetainedHolder(state)
+	plan.excess, plan.hasRetainedStage = state.excess, retained != nil
 	plan.canPurge = !state.isPurged && (volume.IsUnused() || !volume.ListPurgeable().IsEmpty())
 	for index := range volume.Holders {
 		holder := &volume.Holders[index]
 		peer := c.index.peers[holder.PeerID]
 		isTransferring := state.work != nil && state.work.transfer.isRunning() || state.getOverdueDestination() == holder.PeerID
 		switch {
+		case holder == retained:
 		case holder.State == catalog.HolderStaged:
 			if !isTransferring && state.getResumingPeer() == holder.PeerID {
 				plan.requests = append(plan.requests, cleanupStep{c.slots.suspendTransfer, holder})

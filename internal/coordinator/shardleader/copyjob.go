@@ -53,10 +53,25 @@ type copyJob struct {
 	abandonsSlowDestination bool
 	// lacking, once set, is the files of the volume that are below floor now. The job omits the others.
 	lacking atomic.Pointer[seqset.Set]
+	// shared is nil unless the job is one of a repair with several destinations.
+	shared *sharedTransfer
+	// destinationBootID is that of a planned repair's destination at its start.
+	destinationBootID uint64
+	// hasResumableBatch reports that the latest batch has a file whose parts outlast a cancellation.
+	hasResumableBatch atomic.Bool
 
 	// copied and transferredBytes are the progress so far.
 	copied           seqset.Set
 	transferredBytes int64
+	// sharedBytes is the part of transferredBytes that was read for another job.
+	sharedBytes int64
+	// unactivated is the files that the job has left staged.
+	unactivated seqset.Set
+	// lagMs and isLagging are from the last batch's wire.CopyFilesResponse. isLagging ends the job.
+	lagMs     int64
+	isLagging bool
+	// result is the error of a planned repair's job.
+	result error
 	// attempted has the files of all batches so far, whatever their results.
 	attempted seqset.Set
 	// damaged has the files of a verification that the first source lacks or returned with wrong bytes.
@@ -73,7 +88,12 @@ type copyJob struct {
 	isProgressUnknown bool
 }
 
+// listNeededFiles returns the files below floor of which the job may make a copy.
 func (j *copyJob) listNeededFiles() seqset.Set {
+	return j.shared.selectBelowFloor(j, j.listLackingFiles())
+}
+
+func (j *copyJob) listLackingFiles() seqset.Set {
 	if lacking := j.lacking.Load(); lacking != nil {
 		return j.files.Intersect(*lacking)
 	}
@@ -122,7 +142,7 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case job.isDestinationFull:
+		case job.isDestinationFull || job.isLagging || errors.Is(err, errBatchNotShared):
 			return err
 		case errors.Is(err, errBatchDeferred):
 			if job.isPlannedRepair && !job.copied.IsEmpty() {
@@ -171,26 +191,34 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout<<doubleCount)
 	defer cancel()
-	response, err := c.callCopyFiles(ctx, gateway, &wire.CopyFilesRequest{
+	job.hasResumableBatch.Store(slices.ContainsFunc(files, (*wire.FileEntry).IsResumable))
+	response, isReader, err := c.callCopyFiles(ctx, job, gateway, &wire.CopyFilesRequest{
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.urgency.batchUrgency != policy.UrgencyRoutine, IsLastCopy: job.urgency.batchUrgency == policy.UrgencyLastCopy,
 		KeptFreeShare: job.getKeptFreeShare(), DestinationBootId: c.getRequiredBootID(job),
 		IsDeferrable: job.destination.PeerID != 0, MaxBytesPerSecond: job.maxBytesPerSecond, AbandonsSlowDestination: job.abandonsSlowDestination,
-		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(),
+		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(), LagMs: job.lagMs,
 	})
+	if errors.Is(err, errBatchNotShared) {
+		return err
+	}
+	if !isReader {
+		defer func(before int64) { job.sharedBytes += job.transferredBytes - before }(job.transferredBytes)
+	}
+	job.lagMs, job.isLagging = response.GetLagMs(), response.GetIsLagging()
 	job.isSourceOverloaded, job.isSourceServing = response.GetIsSourceOverloaded(), response.GetIsSourceServing()
-	if !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
+	if isReader && !job.samplesChunk && (err == nil || time.Since(start) >= baseTimeout) {
 		c.batchTimeouts.noteResult(sourceID, doubleCount, time.Since(start), baseTimeout)
 	}
-	if err != nil && errors.Is(context.Cause(ctx), errBatchPreempted) {
+	if errors.Is(err, errBatchPreempted) || err != nil && errors.Is(context.Cause(ctx), errBatchPreempted) {
 		// The destination keeps the parts of a larger file, so at most this much is sent again.
 		job.transferredBytes += min(batchBytes, maxBatchBytes)
 		return errBatchPreempted
 	}
 	if err != nil {
 		job.transferredBytes += batchBytes
-		job.isProgressUnknown = ctx.Err() == nil && slices.ContainsFunc(files, (*wire.FileEntry).IsResumable)
+		job.isProgressUnknown = ctx.Err() == nil && job.hasResumableBatch.Load()
 		return fmt.Errorf("copy files of volume %016x: %w", job.volumeID, err)
 	}
 	job.transferredBytes += response.TransferredBytes
@@ -224,20 +252,29 @@ func (c *copier) getRequiredBootID(job *copyJob) uint64 {
 	return c.PeerTable.GetPeer(job.destination.PeerID).BootID
 }
 
-// callCopyFiles sends request to gateway, and records which of the destination's slots it may have filled.
-func (c *copier) callCopyFiles(ctx context.Context, gateway link.Caller, request *wire.CopyFilesRequest) (*wire.CopyFilesResponse, error) {
+// callCopyFiles sends request to gateway, and records which of the destination's slots it may have filled. isReader is false
+// if the request used the reads of another job.
+func (c *copier) callCopyFiles(ctx context.Context, job *copyJob, gateway link.Caller, request *wire.CopyFilesRequest,
+) (response *wire.CopyFilesResponse, isReader bool, err error) {
 	if request.DestinationPeerId == 0 {
-		return wire.CopyFiles.Call(ctx, gateway, request)
+		response, err = wire.CopyFiles.Call(ctx, gateway, request)
+		return response, true, err
 	}
 	key, batch := holderKey{request.VolumeId, request.DestinationPeerId}, wire.ListGenerations(request.Files)
 	c.slots.unwrittenSlots.beginBatch(key, batch)
-	response, err := wire.CopyFiles.Call(ctx, gateway, request)
+	if isReader = job.shared == nil; isReader {
+		response, err = wire.CopyFiles.Call(ctx, gateway, request)
+	} else {
+		response, isReader, err = job.shared.callGateway(ctx, job, gateway, request)
+	}
 	var unsent seqset.Set
 	if err == nil {
 		unsent, err = seqset.Parse(response.UnsentGenerations)
+	} else if errors.Is(err, errBatchNotShared) {
+		unsent = batch
 	}
 	c.slots.unwrittenSlots.finishBatch(key, batch, unsent)
-	return response, err
+	return response, isReader, err
 }
 
 // describeProgress returns the update that records the files that a job has copied.

@@ -26,8 +26,8 @@ type copyWriter struct {
 func (w *copyWriter) repair(ctx context.Context, job *copyJob) error {
 	err := w.writeCopies(ctx, job)
 	err = cmp.Or(err, w.auditNewCopies(ctx, job))
-	if job.transferredBytes > 0 || !job.copied.IsEmpty() {
-		w.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: job.transferredBytes})
+	if readBytes := job.transferredBytes - job.sharedBytes; readBytes > 0 || !job.copied.IsEmpty() {
+		w.recordTransfer(ctx, &catalogpb.UpdateCopies{Updates: []*catalogpb.CopyUpdate{job.describeProgress()}, RepairBytes: readBytes})
 	}
 	return err
 }
@@ -55,15 +55,17 @@ func (w *copyWriter) auditNewCopies(ctx context.Context, job *copyJob) error {
 // fenced. A crash after it leaves an active holder without files on record, which its inventory completes or which is dropped.
 func (w *copyWriter) writeCopies(ctx context.Context, job *copyJob) (err error) {
 	isStaged := job.destination.State == catalog.HolderStaged
-	if isStaged || !job.destination.Unreserved.Intersect(job.files).IsEmpty() {
+	// A staged destination with a placement is a retained one, which has its slots.
+	if isStaged && job.destination.Placement == 0 || !isStaged && !job.destination.Unreserved.Intersect(job.files).IsEmpty() {
 		w.slots.trackNewSlots(job)
 		defer w.freeUnwrittenSlots(ctx, job)
-		if job.destination.Placement, err = w.slots.reserveSlots(ctx, job.volumeID, job.destination.PeerID, job.files, isStaged); err != nil {
-			return err
-		}
+		job.destination.Placement, err = w.slots.reserveSlots(ctx, job.volumeID, job.destination.PeerID, job.files, isStaged)
 	}
-	err = w.copier.runCopyJob(ctx, job)
-	if isStaged && !job.copied.IsEmpty() {
+	if err == nil {
+		err = w.copier.runCopyJob(ctx, job)
+	}
+	if job.shared.finishCopying(job); isStaged && !job.copied.IsEmpty() {
+		job.unactivated = job.copied
 		if activationErr := w.activate(ctx, job); activationErr != nil {
 			job.copied, err = "", activationErr
 		}
@@ -80,6 +82,7 @@ func (w *copyWriter) activate(ctx context.Context, job *copyJob) error {
 	if peer := w.PeerTable.GetPeer(job.destination.PeerID); !peer.IsOnline() {
 		return fmt.Errorf("destination %016x of volume %016x went offline", peer.ID, job.volumeID)
 	}
+	job.shared.claimCopies(job, job.copied)
 	volume, needed := w.getVolume(job.volumeID), job.listNeededFiles()
 	live := job.copied.Intersect(volume.Live)
 	if live.Intersect(needed).IsEmpty() {
@@ -92,6 +95,7 @@ func (w *copyWriter) activate(ctx context.Context, job *copyJob) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peerCallTimeout)
 	defer cancel()
+	job.unactivated = ""
 	if err := w.changeHolder(ctx, volume, job.destination.Placement, catalogpb.ChangeHolder_CHANGE_ACTIVATE); err != nil {
 		return err
 	}

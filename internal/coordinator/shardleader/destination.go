@@ -54,8 +54,23 @@ type transferScheduler struct {
 	index  *stateIndex
 }
 
-// finishTransfer notes the result of a job with a destination. slot is the one whose backoff delays the next attempt.
+// finishTransfer notes the result of a task that wrote job. slot is the one whose backoff delays the next attempt.
 func (t *transferScheduler) finishTransfer(kind taskKind, state *volumeState, slot *taskSlot, job *copyJob, duration time.Duration, err error) {
+	if job.shared == nil {
+		t.finishJob(state, slot, job, duration, err, kind == taskRepair)
+		return
+	}
+	resuming := selectResumingJob(job.shared.jobs)
+	for _, member := range job.shared.jobs {
+		// A destination is not to blame for a gateway that writes only to the first.
+		if member.hasPeerFailed || !errors.Is(member.result, errBatchNotShared) {
+			t.finishJob(state, slot, member, duration, member.result, err != nil && member == resuming)
+		}
+	}
+}
+
+// finishJob notes the result at one destination. With mayResume, the volume's next repair can continue a large file there.
+func (t *transferScheduler) finishJob(state *volumeState, slot *taskSlot, job *copyJob, duration time.Duration, err error, mayResume bool) {
 	peerID := job.destination.PeerID
 	if err != nil && job.transferredBytes > 0 {
 		// The job may have written copies whose confirmation was lost.
@@ -67,12 +82,12 @@ func (t *transferScheduler) finishTransfer(kind taskKind, state *volumeState, sl
 	}
 	if err == nil || errors.Is(err, context.Canceled) {
 		state.forgetInterruption(peerID)
-		if err != nil && kind == taskRepair && state.repairBackoff != nil { // The holder that returned may depart again.
+		if err != nil && mayResume && state.repairBackoff != nil { // The holder that returned may depart again.
 			state.interruption = &interruption{peerID: peerID, endTime: time.Now()}
 		}
 		return
 	}
-	if kind == taskRepair && state.noteInterruption(job, duration) {
+	if mayResume && state.noteInterruption(job, duration) {
 		slot.failureCount = min(slot.failureCount, maxResumptionDoubles)
 		return
 	}
@@ -210,8 +225,10 @@ func (t *transferScheduler) startTransfer(ctx context.Context, kind taskKind, st
 	if work.transfer.isRunning() || work.delivery != nil && (kind != taskRepair || work.delivery.destinationID == job.destination.PeerID) {
 		return false
 	}
-	job.urgency.initial = t.index.listUrgentFiles(state)
-	job.urgency.current = job.urgency.initial
+	urgent := t.index.listUrgentFiles(state)
+	for _, member := range job.listJobs() {
+		member.urgency.initial, member.urgency.current = urgent, urgent
+	}
 	started := &delivery{job: job, files: job.files, destinationID: job.destination.PeerID, startTime: start}
 	isStarted := !state.mayBeFenced(job) && t.runner.startTask(ctx, kind, slot, task, func(err error) {
 		if !started.isOverdue {

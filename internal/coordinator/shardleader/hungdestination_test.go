@@ -44,8 +44,18 @@ func TestHungDestinationsDelayOnlyOneLastCopyEach(t *testing.T) {
 	})
 }
 
-func TestFourHungDestinationsLeaveSourceToOtherLastCopies(t *testing.T) {
+func TestExtraDestinationsBypassFourHungOnes(t *testing.T) {
 	runSimulation(t, layout{14, 14, 4, 4}, func(s *simulation) {
+		const fileCount, hungCount = 60, 4
+		if delayedCount := s.countDelayedLastCopies(fileCount, hungCount); delayedCount > hungCount {
+			s.t.Errorf("%d hung destinations delayed %d of %d last copies; expected at most one each", hungCount, delayedCount, fileCount)
+		}
+	})
+}
+
+// Two spare slots permit no extra destination.
+func TestFourHungDestinationsLeaveSourceToOtherLastCopies(t *testing.T) {
+	runSimulation(t, layout{14, 14, 4, 2}, func(s *simulation) {
 		const fileCount, hungCount = 60, 4
 		var symptom error
 		if delayedCount := s.countDelayedLastCopies(fileCount, hungCount); delayedCount > hungCount {

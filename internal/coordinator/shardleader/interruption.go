@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"errors"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
@@ -37,6 +38,16 @@ func (s *volumeState) forgetInterruption(peerID uint64) {
 	if s.interruption != nil && s.interruption.peerID == peerID {
 		s.interruption = nil
 	}
+}
+
+// selectResumingJob returns the one of a failed repair's jobs whose destination the next repair should prefer, or nil.
+func selectResumingJob(jobs []*copyJob) (best *copyJob) {
+	for _, job := range jobs {
+		if !job.isLagging && !errors.Is(job.result, errBatchNotShared) && (best == nil || job.resumableBytes > best.resumableBytes) {
+			best = job
+		}
+	}
+	return best
 }
 
 func (i *interruption) isWaiting() bool { return i != nil && time.Since(i.endTime) < i.wait }
@@ -77,7 +88,7 @@ func (s *volumeState) noteInterruption(job *copyJob, duration time.Duration) boo
 // earlier placement, or for its return.
 func (x *stateIndex) isWaitingForDestination(state *volumeState) bool {
 	if holder := state.volume.FindPeer(state.getResumingPeer()); holder != nil && holder.State == catalog.HolderStaged {
-		return state.getOverdueDestination() != holder.PeerID
+		return state.getOverdueDestination() != holder.PeerID && x.findRetainedHolder(state) != holder
 	}
 	return state.interruption.isWaiting() && !x.peers[state.interruption.peerID].IsOnline()
 }

@@ -63,6 +63,8 @@ type Config struct {
 	AdvanceTakedown func(ctx context.Context, fileID []byte)
 	// GetStoredBytes returns the sum of every shard's catalog.Shard.GetStoredBytes. If it is nil, Shard stands for all.
 	GetStoredBytes func() int64
+	// GetTransferCapacity, if not nil, returns the number of transfers that the gateways can carry for all shards. It must not wait.
+	GetTransferCapacity func() int
 	// RaftTerm ends with the replica's leadership, which may outlast this Leader. nil means the context of Run.
 	RaftTerm context.Context
 	// Seed determines the random choices. It must be secret from peers, and differ between terms.

@@ -14,7 +14,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/policy"
-	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -190,13 +189,7 @@ func (m *maintenance) assessVolume(population *policy.Population, state *volumeS
 	m.totals.add(state, 1)
 	m.usage.replaceAssessment(m.index, previous, assessment{volume, state.reachable})
 
-	// An initial copy that is on its way to an online holder makes repair unnecessary, unless it is slow or waits for a slow one.
-	expected := computeComputerCoverage(volume, m.index.getAssessedPeer, classExpected, func(holder *catalog.Holder) seqset.Set {
-		if state.areUndeliveredCopiesOverdue() {
-			return volume.ListCopies(holder)
-		}
-		return volume.ListCopies(holder).Union(m.index.listArrivingFiles(state, holder))
-	})
+	expected := m.index.countExpectedCopies(state)
 	lacking := expected.listBelow(int(m.Settings.Floor))
 	belowFloor := lacking
 	if !lacking.IsEmpty() {
@@ -211,17 +204,7 @@ func (m *maintenance) assessVolume(population *policy.Population, state *volumeS
 	work.belowFloor, work.atRisk, work.waitUntil = belowFloor, belowFloor.Intersect(expected.listBelow(m.Settings.GetUrgentFloor())), 0
 	work.obstructions.retainFiles(belowFloor)
 	m.transfers.updateUrgency(population, state)
-	// A repair whose sources left is not cancelled. It fails, and keeps what it has copied.
-	if work.repair != nil {
-		wasNeeded := !work.repair.listNeededFiles().IsEmpty()
-		if work.repair.lacking.Store(&lacking); work.repair.listNeededFiles().IsEmpty() {
-			work.transfer.cancel()
-			if wasNeeded && !hasChanged {
-				state.repairBackoff = cmp.Or(state.repairBackoff, &policy.RepairBackoff{})
-				population.ExtendBackoff(state.repairBackoff)
-			}
-		}
-	}
+	m.transfers.updateRepairNeed(population, state, lacking, hasChanged)
 	if backoff := state.repairBackoff; backoff != nil && backoff.Until > m.index.policyTime && work.atRisk.IsEmpty() &&
 		belowFloor.Intersect(countComputers(volume, m.index.getAssessedPeer, classCounted).listBelow(int(m.Settings.Floor))).IsEmpty() {
 		work.waitUntil = backoff.Until

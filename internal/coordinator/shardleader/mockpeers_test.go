@@ -224,6 +224,10 @@ type mockNetwork struct {
 	onInventory func(peer *mockPeer)
 	// onBatch is called with the mutex held when a gateway begins to copy files.
 	onBatch func(*wire.CopyFilesRequest)
+	// ignoresExtraDestinations is the behaviour of the gateways of the first five releases.
+	ignoresExtraDestinations bool
+	// sentBytes is what sources were asked to send for destinations, in cancelled batches too.
+	sentBytes int64
 	// resumableBytes is what the gateway reports for each batch that fails.
 	resumableBytes int64
 	// onCopy is called with the mutex held after a disk has gained a copy.
@@ -645,7 +649,7 @@ func (n *mockNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 		return nil, link.Errorf(link.CodeUnavailable, "peer %d is offline", peerID)
 	}
 	mux := link.NewMux()
-	wire.CopyFiles.Handle(mux, n.copyFiles)
+	wire.CopyFiles.Handle(mux, n.copyToDestinations)
 	return mux, nil
 }
 

@@ -16,6 +16,8 @@ const (
 	maxPlanningDelay   = time.Second
 	// maxPlanVolumes bounds the volumes of one plan, and so the time for which uploads wait for the planner.
 	maxPlanVolumes = 4096
+	// minTransferLimit lets a shard go on beside one slow transfer.
+	minTransferLimit = 2
 )
 
 // startRepairs asks the policy which of the volumes below floor to copy now. The planner's time goes by urgency: a plan delays
@@ -26,7 +28,9 @@ func (r *repairScheduler) startRepairs(ctx context.Context) {
 		return
 	}
 	var states []*volumeState
+	transferLimit := r.computeTransferLimit()
 	r.placer.plan(func(table *peertable.Table) {
+		r.placer.planner.SetTransferLimit(transferLimit)
 		states = r.selectPlannedVolumes(table, start)
 		r.nextPlanTimes[policy.UrgencyLastCopy] = r.computeNextPlanTime(start)
 		r.planRepairs(ctx, table, states)
@@ -41,6 +45,15 @@ func (r *repairScheduler) startRepairs(ctx context.Context) {
 			r.nextPlanTimes[urgency] = next
 		}
 	}
+}
+
+// computeTransferLimit returns the shard's share of the transfers that the gateways can carry, or 0 for no limit.
+func (r *repairScheduler) computeTransferLimit() int {
+	if r.GetTransferCapacity == nil {
+		return 0
+	}
+	shardCount := int(r.Settings.ShardCount)
+	return max((r.GetTransferCapacity()+shardCount-1)/shardCount, minTransferLimit)
 }
 
 // computeNextPlanTime returns when planning may continue after the work since start.
@@ -92,14 +105,16 @@ func (r *repairScheduler) planRepairs(ctx context.Context, table *peertable.Tabl
 	}
 	for _, transfer := range transfers {
 		files := r.index.volumes[transfer.VolumeID].listRepairedFiles(dueGenerations[transfer.VolumeID]...)
-		if !r.startRepair(ctx, transfer, files, table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID) {
+		if !r.startRepair(ctx, transfer, files, table) {
 			r.placer.planner.FinishTransfer(transfer)
 		}
 	}
 	var blocked []*volumeState
 	for index, volume := range volumes {
 		if state := r.index.volumes[volume.ID]; volume.IsDue && state.work.transfer.isReady() {
-			blocked = append(blocked, state)
+			if blocked = append(blocked, state); state.retainedStage != nil && r.index.isShortOfSlots(state.volume) {
+				state.retainedStage = nil // The repair may be waiting for its slot.
+			}
 		}
 		if work := r.index.volumes[volume.ID].work; index == 0 || volumes[index-1].ID != volume.ID || volume.WaitUntil < work.waitUntil {
 			work.waitUntil = volume.WaitUntil

@@ -33,7 +33,7 @@ type repairScheduler struct {
 
 // listRepairableFiles returns the files below floor that a new holder or an existing one could take.
 func (r *repairScheduler) listRepairableFiles(state *volumeState) seqset.Set {
-	files := r.index.listFilesWithFreeSlot(state.volume)
+	files := r.index.listFilesWithFreeSlot(state.volume).Union(r.index.listResumableFiles(state))
 	for index := 0; index < len(state.volume.Holders) && files != state.volume.Live; index++ {
 		holder := &state.volume.Holders[index]
 		if r.index.getAssessedClass(holder).includes(classReachable) && r.index.peers[holder.PeerID].Accepting && !state.isFailedDestination(holder.PeerID) {
@@ -92,6 +92,11 @@ func selectEqualMembership(files, set seqset.Set, generation uint64) (equal seqs
 func (r *repairScheduler) describeFile(state *volumeState, generation uint64) policy.Volume {
 	volume := state.volume
 	result := policy.Volume{ID: volume.ID, Target: r.getMaintainedCopyCount(volume.ID), Bytes: estimateBytes(volume, state.listRepairedFiles(generation))}
+	retained := r.index.findRetainedHolder(state)
+	// A further destination would lack what an earlier repair has left at the first.
+	if retained == nil && state.getResumingPeer() == 0 {
+		result.MaxExtraDestinations = policy.MaxExtraDestinations
+	}
 	// The policy counts every holder that it is given. Without a copy that counts toward floor, it gets one that does not, as the source.
 	var sourceID uint64
 	if !state.reachable.listAtLeast(1).Contains(generation) {
@@ -117,7 +122,11 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 		// The holders of overdue undelivered copies may all be on slow links, so they are the last choice.
 		isOverdue := state.getOverdueDestination() == holder.PeerID ||
 			state.areUndeliveredCopiesOverdue() && holder.Undelivered.Contains(generation) && r.transfers.hasOutsideDestination(state, generation, 0)
-		if isOverdue || state.isFailedDestination(holder.PeerID) || !r.index.listReceivableFiles(volume, &holder).Contains(generation) {
+		receivable := r.index.listReceivableFiles(volume, &holder)
+		if retained != nil && retained.PeerID == holder.PeerID {
+			receivable = r.index.listResumableFiles(state)
+		}
+		if isOverdue || state.isFailedDestination(holder.PeerID) || !receivable.Contains(generation) {
 			result.UnwritableHolders = append(result.UnwritableHolders, peer.Index)
 		}
 	}
@@ -133,12 +142,14 @@ func (r *repairScheduler) describeFile(state *volumeState, generation uint64) po
 	return result
 }
 
-// startRepair copies files, which are below floor, to a destination.
-func (r *repairScheduler) startRepair(ctx context.Context, transfer policy.Transfer, files seqset.Set, sourceID, destinationID uint64) bool {
-	state := r.index.volumes[transfer.VolumeID]
+// startRepair copies files, which are below floor, to the destinations of transfer. The planner must be locked.
+func (r *repairScheduler) startRepair(ctx context.Context, transfer policy.Transfer, files seqset.Set, table *peertable.Table) bool {
+	state, sourceID, destinationID := r.index.volumes[transfer.VolumeID], table.Peers[transfer.Source].ID, table.Peers[transfer.Destination].ID
 	volume, work := state.volume, state.work
 	job := &copyJob{volumeID: volume.ID, files: files, destination: catalog.Holder{PeerID: destinationID, State: catalog.HolderStaged}}
-	if holder := volume.FindPeer(destinationID); holder != nil {
+	if holder := volume.FindPeer(destinationID); holder != nil && holder == r.index.findRetainedHolder(state) {
+		job.resumeStage(state.retainedStage, holder)
+	} else if holder != nil {
 		job.files, job.destination = job.files.Intersect(r.index.listReceivableFiles(volume, holder)), *holder
 	}
 	if job.files.IsEmpty() {
@@ -147,13 +158,48 @@ func (r *repairScheduler) startRepair(ctx context.Context, transfer policy.Trans
 	others := slices.DeleteFunc(r.index.listSources(volume, job.files, destinationID), func(peerID uint64) bool { return peerID == sourceID })
 	job.sourcePeerIDs = append([]uint64{sourceID}, others...)
 	job.abandonsSlowDestination, job.isPlannedRepair = r.transfers.canAbandonDestination(state, job), true
-	job.isReserveExpired = transfer.IsReserveExpired
-	isStarted := r.transfers.startTransfer(ctx, taskRepair, state, &work.transfer, job, func(ctx context.Context) error { return r.writer.repair(ctx, job) }, func(error) {
+	job.isReserveExpired, job.destinationBootID = transfer.IsReserveExpired, table.Peers[transfer.Destination].BootID
+	expected := r.index.countExpectedCopies(state)
+	r.addExtraJobs(job, volume, expected, transfer.ExtraDestinations, table)
+	r.index.setLackingFiles(state, job, expected.listBelow(int(r.Settings.Floor)))
+	task := func(ctx context.Context) error { return r.writer.repairAll(ctx, job.listJobs()) }
+	isStarted := r.transfers.startTransfer(ctx, taskRepair, state, &work.transfer, job, task, func(error) {
 		work.repair = nil
+		work.stopLingering()
+		r.transfers.retainStage(state, job.listJobs())
 		r.placer.plan(func(*peertable.Table) { r.placer.planner.FinishTransfer(work.repairPlan) })
 	})
 	if isStarted {
-		work.repair, work.repairPlan = job, transfer
+		work.repair, work.repairPlan, work.repairSourceID, state.retainedStage = job, transfer, sourceID, nil
 	}
 	return isStarted
+}
+
+// addExtraJobs makes first share its reads with as many of destinations as each of its files has room for, below floor and
+// before its last slot. The policy has seen only one of those files.
+func (r *repairScheduler) addExtraJobs(first *copyJob, volume *catalog.Volume, expected coverage, destinations []policy.PeerIndex, table *peertable.Table) {
+	jobs, floor := []*copyJob{first}, int(r.Settings.Floor)
+	for _, index := range destinations {
+		if !first.files.Intersect(expected.listAtLeast(floor-len(jobs))).IsEmpty() ||
+			!first.files.Intersect(r.index.listUnexpirableExcess(volume, r.Settings.GetCopyLimit()-2-len(jobs))).IsEmpty() {
+			break
+		}
+		peer := table.Peers[index]
+		jobs = append(jobs, &copyJob{
+			volumeID: first.volumeID, files: first.files, sourcePeerIDs: first.sourcePeerIDs, isPlannedRepair: true,
+			destination: catalog.Holder{PeerID: peer.ID, State: catalog.HolderStaged}, destinationBootID: peer.BootID,
+			abandonsSlowDestination: first.abandonsSlowDestination,
+		})
+	}
+	if len(jobs) == 1 {
+		return
+	}
+	shared := &sharedTransfer{jobs: jobs, floor: floor, copyingCount: len(jobs)}
+	for _, job := range jobs {
+		job.shared = shared
+	}
+	// An active holder's files are copies as soon as they arrive.
+	if first.destination.State != catalog.HolderStaged {
+		shared.claimCopies(first, first.files)
+	}
 }

@@ -25,8 +25,9 @@ type volumeState struct {
 	failedDestinations map[uint64]destinationFailure
 	// interruption is nil for nearly all volumes.
 	interruption *interruption
-	// repairBackoff is nil for nearly all volumes.
+	// repairBackoff and retainedStage are nil for nearly all volumes.
 	repairBackoff *policy.RepairBackoff
+	retainedStage *retainedStage
 	// isPurged reports that the catalog has no record of the volume. The state stays until its tasks have ended.
 	isPurged bool
 }
@@ -52,10 +53,13 @@ type volumeWork struct {
 	waitUntil time.Duration
 	// urgency is the highest among belowFloor.
 	urgency policy.Urgency
-	// repair is the running repair, or nil. repairPlan is what it holds of the planner's budgets.
-	repair     *copyJob
-	repairPlan policy.Transfer
-	delivery   *delivery
+	// repair is the first job of the running repair, or nil. repairPlan is what it holds of the planner's budgets.
+	repair         *copyJob
+	repairPlan     policy.Transfer
+	repairSourceID uint64
+	// lingerTimer is nil unless the repair is no longer needed, and finishes its batch. It then cancels the repair.
+	lingerTimer *time.Timer
+	delivery    *delivery
 	// undelivered is the generations that were undelivered to some holder at undeliveredTime.
 	undelivered     seqset.Set
 	undeliveredTime time.Time

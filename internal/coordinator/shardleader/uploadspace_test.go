@@ -47,6 +47,11 @@ func TestUploadsDoNotNeedLonePeerOfSecondZone(t *testing.T) {
 }
 
 func TestOnlyLastCopyMayUseWholeReserveOfDestination(t *testing.T) {
+	t.Run("one destination at a time", func(t *testing.T) { checkKeptFreeShares(t, true, []float64{0, 0.05}) })
+	t.Run("an extra destination", func(t *testing.T) { checkKeptFreeShares(t, false, []float64{0, 0.075}) })
+}
+
+func checkKeptFreeShares(t *testing.T, ignoresExtraDestinations bool, expected []float64) {
 	runSimulation(t, layout{12, 12, 4, 4}, func(s *simulation) {
 		// On the fast policy clock, one tick of maintenance outlasts the reserve's timeout.
 		s.stopLeader()
@@ -57,12 +62,17 @@ func TestOnlyLastCopyMayUseWholeReserveOfDestination(t *testing.T) {
 		var shares []float64
 		file := s.uploadFiles(1, volumeFileSize)[0]
 		s.withLock(func() {
+			s.ignoresExtraDestinations = ignoresExtraDestinations
 			s.onBatch = func(request *wire.CopyFilesRequest) { shares = append(shares, request.KeptFreeShare) }
 		})
 		s.setOnline(false, s.listDiskCopies(file)[1:]...)
 		s.waitForCondition("the file has three copies", policyDay, func() bool { return len(s.listReadableCopies(file)) == 3 })
 		s.withLock(func() {
-			if expected := []float64{0, 0.05}; !slices.Equal(shares, expected) {
+			// The destinations of one request arrive in any order.
+			if !ignoresExtraDestinations {
+				slices.Sort(shares)
+			}
+			if !slices.Equal(shares, expected) {
 				s.t.Errorf("kept_free_share of the second and third copy is %v; expected %v", shares, expected)
 			}
 		})

@@ -107,6 +107,10 @@ func (j *copyJob) getKeptFreeShare() float64 {
 	if !j.isPlannedRepair {
 		return 0
 	}
+	// The space that a peer keeps for files at risk is for their first new copy.
+	if j.shared != nil && j != j.shared.jobs[0] {
+		return policy.UrgencyRoutine.GetKeptFreeShare(false)
+	}
 	return j.urgency.batchUrgency.GetKeptFreeShare(j.isReserveExpired)
 }
 
@@ -134,13 +138,16 @@ func (t *transferScheduler) updateUrgency(population *policy.Population, state *
 	}
 	work.urgency = urgency
 	if work.repair != nil {
-		work.repair.urgency.update(files)
+		for _, job := range work.repair.listJobs() {
+			job.urgency.update(files)
+		}
 		mostUrgent, jobUrgency := files.selectMostUrgent(work.repair.files)
 		t.placer.planner.SetUrgency(&work.repairPlan, jobUrgency)
 		// The job continues from another holder if its planned source has departed, or has lost the files.
 		sourceIDs := t.index.listSources(state.volume, mostUrgent, 0)
 		if len(sourceIDs) > 0 && !slices.ContainsFunc(sourceIDs, func(peerID uint64) bool { return t.index.peers[peerID].Index == work.repairPlan.Source }) {
 			t.placer.planner.SetSource(&work.repairPlan, t.index.peers[sourceIDs[0]].Index)
+			work.repairSourceID = sourceIDs[0]
 		}
 	}
 	if running := work.delivery; running != nil {
