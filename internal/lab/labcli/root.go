@@ -36,6 +36,8 @@ func NewRootCommand() *cobra.Command {
 		newMergeCommand(),
 		newOutagesCommand(),
 		newReferenceCommand(),
+		newRepairRateCommand(),
+		newRepairRatePeerCommand(),
 		newReplayCommand(),
 		newSimulateCommand(),
 		newSitesCommand(),
