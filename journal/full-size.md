@@ -6,7 +6,7 @@ One machine cannot run 30,000 volunteers at 40,000 reads a second ([swarm.md](sw
 
 ## Method
 
-[`tools/full-size`](../tools/full-size/README.md) has the commands. 6 coordinators and 8 gateways each had a virtual machine with 8 AMD EPYC cores and a real disk. 30,000 members ran on 16 machines with 4 cores, 500 to a process, on RAM disks and 40 ms away.
+`tools/full-size` of `67e65ec4` has the commands. It has since moved to [a generated archive](computed-archive.md). 6 coordinators and 8 gateways each had a virtual machine with 8 AMD EPYC cores and a real disk. 30,000 members ran on 16 machines with 4 cores, 500 to a process, on RAM disks and 40 ms away.
 16 more sent the load. Each process had 20,000 descriptors.
 
 Requests are at full size: 40,000 reads, 167 uploads and 10 deletes a second, half of them by name. Bytes and time are not: 400,000 files have a mean of 8 KiB, with uplinks and deadlines scaled alike, and an hour of a generated trace passes in a minute.

@@ -61,6 +61,8 @@ type Node struct {
 	Host  string `json:"host"`
 	Site  string `json:"site,omitempty"`
 	Port  int    `json:"port"`
+	// DiskBytes estimates what a server's replicas or logs take.
+	DiskBytes int64 `json:"disk_bytes,omitempty"`
 }
 
 func (n Node) getName() string { return fmt.Sprintf("%s-%d", n.Role, n.Index) }
@@ -168,6 +170,21 @@ func (p *Plan) listHostNodes(host string) ([]Node, error) {
 		return nil, fmt.Errorf("host is %q; expected one that has a node in %s", host, p.getPath(planFileName))
 	}
 	return nodes, nil
+}
+
+func (p *Plan) listCoordinatorAddresses() (addresses []string) {
+	for _, node := range p.listNodes(RoleCoordinator) {
+		addresses = append(addresses, node.getAddress(linkPort))
+	}
+	return addresses
+}
+
+func (p *Plan) mapCoordinatorSites() map[string]string {
+	sites := map[string]string{}
+	for _, node := range p.listNodes(RoleCoordinator) {
+		sites[node.getAddress(linkPort)] = node.Site
+	}
+	return sites
 }
 
 // ListGatewayURLs returns the base URLs of the HTTP API.

@@ -201,7 +201,7 @@ func (s *supervisor) fillCatalog(ctx context.Context, node Node) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(20))
 	_, err = bigcatalog.Fill(ctx, bigcatalog.FillOptions{
 		Size:     bigcatalog.Size{RecordCount: uint64(p.FileCount), VolumeCount: p.countVolumes(), PeerCount: uint64(p.PeerCount)},
-		HasNames: true, UploadEnd: p.Created, Cluster: p.clusterFile, Settings: p.Settings, Archive: archive,
+		HasNames: true, UploadEnd: p.Created, Cluster: p.clusterFile, Settings: p.Settings, Sites: p.mapCoordinatorSites(), Archive: archive,
 		DataDirectory: s.getDataPath(node.getName()), Address: node.getAddress(linkPort), Logger: slog.New(slog.DiscardHandler),
 	})
 	return err

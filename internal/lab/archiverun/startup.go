@@ -1,6 +1,7 @@
 package archiverun
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func waitUntil(ctx context.Context, logger *slog.Logger, check func(context.Cont
 			return fmt.Errorf("%w; the last check found: %v", context.Cause(ctx), err)
 		}
 		if time.Since(logTime) >= progressInterval {
-			logger.Info("waiting", "reason", err)
+			logger.Info("waiting", "reason", fmt.Sprintf("%.300s", err))
 			logTime = time.Now()
 		}
 	}
@@ -69,7 +70,19 @@ func (s *supervisor) startCatalog(ctx context.Context, node Node) error {
 	}
 	session := operator.NewSession(p.clusterFile, checkTimeout, slog.New(slog.DiscardHandler))
 	defer session.Close()
-	return s.runStepOnce("refill", node, func() error { return session.RefillLogStores(ctx, refillTimeout) })
+	return s.runStepOnce("refill", node, func() error {
+		if err := session.RefillLogStores(ctx, refillTimeout); err != nil {
+			return err
+		}
+		return waitUntil(ctx, s.Logger, func(ctx context.Context) error { return checkCatalogLog(session.GetCatalogLog(ctx)) })
+	})
+}
+
+func checkCatalogLog(log client.CatalogLog) error {
+	if log.State != client.LogHealthy {
+		return fmt.Errorf("the catalog is %s: %.300s", log.State, strings.Join(log.Problems, "; "))
+	}
+	return nil
 }
 
 func (p *Plan) newClient(token string) (*client.Client, error) {
@@ -94,10 +107,8 @@ func WaitUntilReady(ctx context.Context, p *Plan, logger *slog.Logger) (status c
 	defer gateways.Close()
 	err = waitUntil(ctx, logger, func(ctx context.Context) error {
 		log, err := gateways.GetCatalogLog(ctx)
-		if err != nil {
+		if err := cmp.Or(err, checkCatalogLog(log)); err != nil {
 			return err
-		} else if log.State != client.LogHealthy {
-			return fmt.Errorf("the catalog is %s: %.300s", log.State, strings.Join(log.Problems, "; "))
 		}
 		if status, err = gateways.GetStatus(ctx); err != nil {
 			return err

@@ -82,7 +82,7 @@ func (m *MeasurementReport) writeMisses(d *document) {
 }
 
 func (m *MeasurementReport) writeTimes(d *document) {
-	d.addTable("Phase | Peers online | Repair, MB/s | From a cache | A read, ms: median, slowest 1% | " +
+	d.addTable("Phase | Peers online | Repair, MB/s | From the gateway's own cache | A read, ms: median, slowest 1% | " +
 		"Generators' last read ended, s later: median, 90%, last | A read's time at one gateway")
 	for _, p := range m.Phases {
 		d.addRow("%s | %d | %.2f | %.0f%% | %.0f, %.0f | %s | %s", p.Name, p.PeersOnline, float64(p.RepairBytes)/p.Seconds/1e6,

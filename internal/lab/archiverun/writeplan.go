@@ -44,7 +44,7 @@ const (
 	minScale, maxScale = 1e-5, 10
 	// Below these values, a run would show the effects of a tiny cluster and not those of density.
 	minPeerCount, minShardCount = 100, 3
-	minMemoryBytes              = 256 << 20
+	minMemoryBytes              = 512 << 20
 	// minMeanFileSize keeps the smallest scaled quota above 10 MB.
 	minMeanFileSize, maxMeanFileSize = 1 << 10, 64 << 10
 )
@@ -67,7 +67,7 @@ type PlanOptions struct {
 
 // NewPlanOptions returns the defaults for the whole archive, without hosts.
 func NewPlanOptions() PlanOptions {
-	settings := wire.NewDefaultSettings()
+	settings := wire.NewArchiveSettings()
 	settings.IsTrial, settings.ShardCount, settings.MaxVolumeBytes, settings.ReplicaCount = new(true), 0, 0, 0
 	return PlanOptions{
 		// At 10,000 uploads a minute, the files arrive in the 14 days before the window, which starts on a Monday at 20:00.
@@ -102,7 +102,7 @@ func (o *PlanOptions) buildPlan() (*Plan, error) {
 		return nil, err
 	}
 	settings := proto.CloneOf(o.Settings)
-	scaledShardCount := uint32(math.Ceil(float64(wire.NewDefaultSettings().ShardCount) * min(o.Scale, 1)))
+	scaledShardCount := uint32(math.Ceil(float64(wire.NewArchiveSettings().ShardCount) * min(o.Scale, 1)))
 	settings.ShardCount = cmp.Or(settings.ShardCount, max(scaledShardCount, minShardCount))
 	settings.ReplicaCount = cmp.Or(settings.ReplicaCount, min(wire.ChooseReplicaCount(len(o.Hosts[RoleCoordinator])), replicaCount))
 	settings.MaxVolumeBytes = cmp.Or(settings.MaxVolumeBytes, replay.ScaleVolumeBytes(o.MeanFileSize))
@@ -111,7 +111,10 @@ func (o *PlanOptions) buildPlan() (*Plan, error) {
 	p.scaleBudgets()
 	replayOptions := p.makeReplayOptions()
 	replayOptions.Archive = nil
-	return p, replayOptions.Validate()
+	if err := replayOptions.Validate(); err != nil {
+		return nil, err
+	}
+	return p, p.estimateDisks()
 }
 
 func (p *Plan) addNodes(hostsByRole map[string][]string, basePort int) error {
@@ -126,6 +129,8 @@ func (p *Plan) addNodes(hostsByRole map[string][]string, basePort int) error {
 			switch isRepeated := slices.ContainsFunc(p.listNodes(role), func(other Node) bool { return other.Host == host }); {
 			case host == "" || strings.ContainsAny(host, ":/ "):
 				return fmt.Errorf("host of %s is %q; expected HOST or HOST@SITE", node.getName(), text)
+			case wire.ValidateSite(site) != nil:
+				return fmt.Errorf("%s: %w", node.getName(), wire.ValidateSite(site))
 			case isRepeated && (role == RolePeers || role == RoleGenerator):
 				return fmt.Errorf("host %s has the role %s twice; expected it at most once", host, role)
 			case basePort < 1 || node.Port+portsPerNode > math.MaxUint16:
@@ -165,6 +170,8 @@ func WritePlan(ctx context.Context, directory string, options PlanOptions) (*Pla
 		return nil, err
 	}
 	p.directory = directory
+	host, diskBytes := p.findFullestHost()
+	options.Logger.Info("the fullest machine needs this disk space", "host", host, "size", humanize.Bytes(uint64(diskBytes)))
 	if err := p.writeTrace(options.TraceDirectory); err != nil {
 		return nil, err
 	}
@@ -182,10 +189,7 @@ func WritePlan(ctx context.Context, directory string, options PlanOptions) (*Pla
 		p.MeanCopyCount += float64(len(peerIndexes)) / float64(p.countVolumes())
 	}
 	var encodedHolders bytes.Buffer
-	clusterFile := &identity.ClusterFile{Key: crypt.NewKey(), Initialized: true}
-	for _, node := range p.listNodes(RoleCoordinator) {
-		clusterFile.CoordinatorAddresses = append(clusterFile.CoordinatorAddresses, node.getAddress(linkPort))
-	}
+	clusterFile := &identity.ClusterFile{Key: crypt.NewKey(), Initialized: true, CoordinatorAddresses: p.listCoordinatorAddresses()}
 	err = errors.Join(
 		gob.NewEncoder(&encodedHolders).Encode(holders), os.WriteFile(p.getPath(holdersFileName), encodedHolders.Bytes(), 0o600),
 		clusterFile.Save(p.getPath(clusterFileName)), fsutil.WriteJSONAtomic(p.getPath(planFileName), p),
@@ -254,5 +258,7 @@ func (p *Plan) WriteSummary(writer io.Writer) error {
 		formatBytes(p.CoordinatorMemoryBytes), p.Settings.ReplicaCount)
 	table.AddRow("Gateways", "%d, with %s each, and caches of %s and %s", len(p.listNodes(RoleGateway)),
 		formatBytes(p.GatewayMemoryBytes), formatBytes(p.GatewayCacheBytes), formatBytes(p.GatewayDiskCacheBytes))
+	host, diskBytes := p.findFullestHost()
+	table.AddRow("Fullest disk", "about %s, on %s", formatBytes(diskBytes), host)
 	return table.WriteRows(writer)
 }

@@ -43,6 +43,8 @@ type FillOptions struct {
 	DataDirectory string
 	// Address is the coordinator's advertised address.
 	Address string
+	// Sites has each coordinator's site by address, if it has one.
+	Sites map[string]string
 	// Archive is nil for records without content.
 	Archive *Archive
 	Logger  *slog.Logger
@@ -67,11 +69,22 @@ type FillReport struct {
 	Token       string  `json:"token"`
 }
 
+// NewDirectory returns the first directory of a generated catalog, but with a random epoch.
+func NewDirectory(coordinatorAddresses []string, sites map[string]string, settings *wire.Settings) (*wire.Directory, error) {
+	directory, err := wire.NewDirectory(coordinatorAddresses, settings, &wire.Credential{AccessKey: AccessKey, Name: "lab"})
+	if err != nil {
+		return nil, err
+	}
+	directory.SetSites(sites)
+	directory.Groups = nil
+	return directory, directory.AssignGroups()
+}
+
 // Fill replaces holdfast init for one coordinator: it creates a data directory whose replicas have the
 // generated records, in the format of a restore.
 func Fill(ctx context.Context, options FillOptions) (report FillReport, err error) {
 	start := time.Now()
-	directory, err := wire.NewDirectory(options.Cluster.CoordinatorAddresses, options.Settings, &wire.Credential{AccessKey: AccessKey, Name: "lab"})
+	directory, err := NewDirectory(options.Cluster.CoordinatorAddresses, options.Sites, options.Settings)
 	if err != nil {
 		return report, err
 	}
