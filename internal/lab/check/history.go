@@ -148,6 +148,8 @@ type Settings struct {
 	DepartureTimeout time.Duration `json:"departure_timeout_ns"`
 	// Quorum is the number of coordinators that a commit needs. Zero stands for any one.
 	Quorum int `json:"quorum"`
+	// Sites has the site of each server that has one, by name. A group has at most one voter and one log store in each.
+	Sites map[string]string `json:"sites,omitempty"`
 }
 
 // History is a record of a run, or a part of one. A history file is a gob stream of parts.

@@ -29,6 +29,8 @@ type Options struct {
 	SeedCount  int
 	// ConfigurationIndex selects the cluster of every seed. If it is negative, each seed selects its own.
 	ConfigurationIndex int
+	// HasSites gives each cluster three sites of two coordinators and two gateways, and fails whole sites instead of Scenarios.
+	HasSites bool
 	// Parallelism is the number of clusters that run at once.
 	Parallelism int
 	// BasePort is the first of portsPerCluster ports for each cluster that runs at once. Zero selects free ports.
@@ -240,7 +242,11 @@ func (t *testbed) runLoadAndFaults(ctx context.Context, seed uint64) (scenarios 
 		}
 		clients.Go(func() { t.workload.Run(clientContext) })
 		waitUntil(ctx, readinessTimeout, func() bool { return t.workload.keyCount.Load() > 0 })
-		scenarios, err = t.runFaults(ctx, seed, func(elapsed time.Duration) bool {
+		runFaults := t.runFaults
+		if t.options.HasSites {
+			runFaults = t.runSiteFaults
+		}
+		scenarios, err = runFaults(ctx, seed, func(elapsed time.Duration) bool {
 			return elapsed >= t.options.Duration && t.workload.operationCount.Load() >= t.options.MinOperations
 		})
 	}

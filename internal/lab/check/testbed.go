@@ -99,8 +99,12 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 	}
 	t.network = newNetwork(t.listProcesses, recorder.recordFault)
 	settings := localcluster.NewDefaultSettings(t.coordinatorCount)
+	clusterSiteCount := 0
+	if options.HasSites {
+		clusterSiteCount, t.coordinatorCount, t.gatewayCount = siteCount, siteServerCount, siteServerCount
+		settings.ReplicaCount, t.Sites = siteReplicaCount, map[string]string{}
+	}
 	t.Quorum = int(settings.ReplicaCount)/2 + 1
-	recorder.record(func(h *History) { h.Settings = &t.Settings })
 	settings.Target, settings.Spare, settings.Floor = uint32(t.Target), uint32(t.Spare), uint32(t.Floor)
 	settings.DepartureTimeoutMs, settings.HeartbeatIntervalMs = t.DepartureTimeout.Milliseconds(), t.heartbeatInterval.Milliseconds()
 	settings.ShardCount, settings.MaxVolumeBytes = shardCount, maxVolumeBytes
@@ -112,7 +116,7 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 		t.labels[peer.Spec.Name] = Peer{TimeZone: fmt.Sprint(index % 3 * 5), Network: peer.Spec.Network}
 	}
 	spareCount := 0
-	if options.script == nil && slices.ContainsFunc(listScenarios(options), func(s scenario) bool { return s.kind == faultMembership }) {
+	if options.script == nil && !options.HasSites && slices.ContainsFunc(listScenarios(options), func(s scenario) bool { return s.kind == faultMembership }) {
 		spareCount = 1
 	}
 	var setupErr error
@@ -120,7 +124,7 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Directory: directory, Executable: options.Executable, Settings: settings, Peers: peers,
-		GatewayCount: t.gatewayCount, CoordinatorCount: t.coordinatorCount + spareCount, BasePort: basePort,
+		GatewayCount: t.gatewayCount, CoordinatorCount: t.coordinatorCount + spareCount, SiteCount: clusterSiteCount, BasePort: basePort,
 		EditNode: func(node *localcluster.Node) {
 			if setupErr == nil {
 				if setupErr = t.prepareNode(node); setupErr != nil {
@@ -132,6 +136,7 @@ func startTestbed(ctx context.Context, options *Options, selected configuration,
 	if err != nil {
 		return nil, errors.Join(setupErr, err, t.releaseResources())
 	}
+	recorder.record(func(h *History) { h.Settings = &t.Settings })
 	if t.Cluster = cluster; spareCount > 0 {
 		if err := t.removeSpareCoordinator(ctx); err != nil {
 			return nil, errors.Join(err, t.stop())
@@ -172,7 +177,9 @@ func (t *testbed) prepareNode(node *localcluster.Node) error {
 		t.coordinators = append(t.coordinators, node.Name)
 		node.Command = append(node.Command, "--log-level=debug")
 	}
-	t.nodes[node.Name] = *node
+	if t.nodes[node.Name] = *node; node.Site != "" {
+		t.Sites[node.Name] = node.Site
+	}
 	return nil
 }
 

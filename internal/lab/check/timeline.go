@@ -91,6 +91,8 @@ type timeline struct {
 	peers    map[string]Peer
 	// quorum is the number of coordinators that a commit needs.
 	quorum int
+	// sites is Settings.Sites.
+	sites map[string]string
 	// recoveryTime is how long after a fault's end its nodes may still be reconnecting.
 	recoveryTime time.Duration
 }

@@ -143,7 +143,7 @@ func Verify(history *History, options VerifyOptions) (*Report, error) {
 	}
 	slices.SortFunc(history.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 	v := &verifier{
-		timeline: timeline{faults: history.Faults, gateways: history.Gateways, peers: history.Peers, quorum: max(1, settings.Quorum), recoveryTime: options.RecoveryTime},
+		timeline: timeline{faults: history.Faults, gateways: history.Gateways, peers: history.Peers, quorum: max(1, settings.Quorum), sites: settings.Sites, recoveryTime: options.RecoveryTime},
 		disks:    newDisks(history.Samples, options.ClockError),
 		settings: *settings, absences: map[string][]interval{}, expiries: map[string][]interval{}, origin: history.Samples[0].Start, report: newReport(),
 	}

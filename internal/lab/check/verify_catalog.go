@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ func (t *timeline) mayNeedColdStart(start, end Time) bool {
 
 // hasCatalogQuorums reports whether the gateway, and the coordinators and log stores that the catalog needs, were free of
 // faults from start to end. A partition counts against its Nodes, unless those or its other side are only peers.
+// The servers of one site count as one.
 func (t *timeline) hasCatalogQuorums(gateway string, start, end Time) bool {
 	coordinators, stores := map[string]bool{}, map[string]bool{}
 	for _, f := range t.faults {
@@ -40,9 +42,9 @@ func (t *timeline) hasCatalogQuorums(gateway string, start, end Time) bool {
 		}
 		for _, node := range f.Nodes {
 			if t.isGateway(node) {
-				stores[node] = true
+				stores[cmp.Or(t.sites[node], node)] = true
 			} else if t.isCoordinator(node) {
-				coordinators[node] = true
+				coordinators[cmp.Or(t.sites[node], node)] = true
 			}
 		}
 	}

@@ -285,6 +285,11 @@ func TestRules(t *testing.T) {
 		s.addFault(faultKill, 19, 60, stoppedServers...)
 		s.NameOperations = []NameOperation{{Key: "key", Gateway: "g0", Method: MethodHead, Start: convertSeconds(at), End: convertSeconds(at + 0.5), Status: 503}}
 	}
+	refuseInSites := func(s *script, stoppedServers ...string) {
+		s.Gateways = []string{"g0", "g1", "g2"}
+		s.Settings.Sites = map[string]string{"c0": "a", "c1": "a", "g1": "a", "g2": "a", "c2": "b"}
+		refuseMetadata(s, 40, stoppedServers...)
+	}
 	refuseAfterPowerCut := func(s *script, at float64, stoppedServers ...string) {
 		s.Gateways = []string{"g0", "g1", "g2"}
 		s.addFault(faultPowerLoss, 19, 22, "g0", "g1", "c0", "c1")
@@ -363,6 +368,8 @@ func TestRules(t *testing.T) {
 		}},
 		"CatalogElectsLeader":                {"", func(s *script) { refuseMetadata(s, 23, "c0") }},
 		"CatalogWaitsForMinority":            {RuleAvailability, func(s *script) { refuseMetadata(s, 25, "c0", "g1") }},
+		"CatalogWaitsForOneSite":             {RuleAvailability, func(s *script) { refuseInSites(s, "c0", "c1", "g1", "g2") }},
+		"CatalogWaitsForTwoSites":            {"", func(s *script) { refuseInSites(s, "c0", "c2") }},
 		"CatalogWaitsForQuorum":              {"", func(s *script) { refuseMetadata(s, 40, "c0", "c1") }},
 		"CatalogWaitsForWriteQuorum":         {"", func(s *script) { s.Gateways = append(s.Gateways, "g2"); refuseMetadata(s, 40, "g1", "g2") }},
 		"ColdStartIsInProgress":              {"", func(s *script) { refuseAfterPowerCut(s, 31, "c2", "g2") }},

@@ -67,6 +67,7 @@ The subcommands do the same in parts, for a cluster on other machines.`,
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "least time for which each seed starts faults")
 	flags.Int64Var(&options.MinOperations, "operations", 0, "least number of requests per seed")
 	flags.StringSliceVar(&options.Scenarios, "faults", nil, "only these faults, as KIND or KIND:TARGET (default: all)")
+	flags.BoolVar(&options.HasSites, "sites", false, "run three sites of two coordinators and two gateways, and fail each whole site in turn")
 	flags.BoolVar(&options.HasMedia, "media", false, "add full-size photos and videos with downloads, ranges and players, and shrink the caches")
 	flags.BoolVar(&options.PrefersUncachedReads, "uncached", false, "send most reads to the gateway that has no cache")
 	flags.Var((*cliutil.ByteRate)(&options.MinUplink), "uplink", "uplink limit of the slowest third of the peers; the others get twice or four times that; 0 is unlimited")
@@ -77,6 +78,7 @@ The subcommands do the same in parts, for a cluster on other machines.`,
 	addRateFlags(flags, &options.ReadRate, &options.WriteRate)
 	addRecoveryTimeFlag(flags, &options.RecoveryTime)
 	command.MarkFlagsMutuallyExclusive("executable", "clock-skew-source")
+	command.MarkFlagsMutuallyExclusive("sites", "faults")
 	command.AddCommand(newCheckClientCommand(), newCheckSampleCommand(), newCheckVerifyCommand())
 	return command
 }
