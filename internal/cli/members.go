@@ -28,32 +28,42 @@ func newCoordinatorsCommand() *cobra.Command {
 	return newParentCommand("coordinators", "List, add, replace and remove coordinators while serving", list,
 		newChangeCommand("add NEW", "Move a share of the replicas to a running, empty coordinator"),
 		newChangeCommand("replace OLD NEW", "Move a coordinator's replicas to a running, empty one; OLD may be down"),
-		newChangeCommand("remove OLD", "Move a coordinator's replicas to the others"))
+		newChangeCommand("remove OLD...", "Move the replicas of some coordinators, which may be down, to the others"))
 }
 
 // newChangeCommand returns a command whose arguments are the OLD and NEW addresses that usage names.
 func newChangeCommand(usage, summary string) *cobra.Command {
 	var waitTimeout time.Duration
 	parameters := strings.Fields(usage)[1:]
-	command := newOperatorCommand(&cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(len(parameters))},
+	checkArguments := cobra.ExactArgs(len(parameters))
+	if strings.HasSuffix(usage, "...") {
+		checkArguments = cobra.MinimumNArgs(1)
+	}
+	command := newOperatorCommand(&cobra.Command{Use: usage, Short: summary, Args: checkArguments},
 		func(ctx context.Context, run *operatorRun) error {
-			addresses := map[string]string{}
-			for index, parameter := range parameters {
-				addresses[parameter] = run.arguments[index]
-				if err := rolecli.CheckDialAddresses(parameter, run.arguments[index]); err != nil {
+			var added string
+			var removed []string
+			for index, address := range run.arguments {
+				parameter := strings.TrimSuffix(parameters[min(index, len(parameters)-1)], "...")
+				if err := rolecli.CheckDialAddresses(parameter, address); err != nil {
 					return err
 				}
+				if parameter == "NEW" {
+					added = address
+				} else {
+					removed = append(removed, address)
+				}
 			}
-			if addresses["OLD"] == addresses["NEW"] {
-				return cliutil.UsageErrorf("OLD and NEW are both %s; a coordinator that restarts with an empty disk at its address needs no command", addresses["OLD"])
+			if slices.Contains(removed, added) {
+				return cliutil.UsageErrorf("OLD and NEW are both %s; a coordinator that restarts with an empty disk at its address needs no command", added)
 			}
-			directory, err := run.ChangeCoordinators(ctx, addresses["NEW"], addresses["OLD"], waitTimeout, run.saveCoordinators)
+			directory, err := run.ChangeCoordinators(ctx, added, removed, waitTimeout, run.saveCoordinators)
 			if err != nil {
 				return err
 			}
 			run.command.PrintErrf("The replicas have moved. Copy the updated %s to every server, for its next start.\n", run.clusterFilePath)
-			if addresses["OLD"] != "" {
-				run.command.PrintErrf("Coordinator %s can now be stopped.\n", addresses["OLD"])
+			for _, address := range removed {
+				run.command.PrintErrf("Coordinator %s can now be stopped.\n", address)
 			}
 			return printCoordinators(ctx, run, directory)
 		})

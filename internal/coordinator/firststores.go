@@ -71,7 +71,7 @@ func (c *coordinator) checkRootHasStore(ctx context.Context, request *wire.Updat
 	serverChange := &wire.UpdateDirectoryRequest{
 		OperationId: request.OperationId, ExpectedVersion: request.ExpectedVersion, RemoveGateway: request.RemoveGateway,
 		AddCoordinator: request.AddCoordinator, RemoveCoordinator: request.RemoveCoordinator, ReleaseCoordinator: request.ReleaseCoordinator,
-		SetSites: request.SetSites,
+		SetSites: request.SetSites, RemoveFurtherCoordinators: request.RemoveFurtherCoordinators,
 	}
 	root, _ := c.getRoot()
 	if root == nil || len(root.GetStatus().Stores) > 0 || proto.Equal(request, serverChange) {

@@ -99,16 +99,19 @@ func (s *Session) IsGatewayRunning(ctx context.Context, address string) bool {
 	return identity.AdvertisedAddress == address
 }
 
-// ChangeCoordinators adds a coordinator, removes one, or both; an empty address stands for none. It returns once the
+// ChangeCoordinators adds a coordinator, removes some, or both; added may be empty. It returns once the
 // replicas have moved. Repeating an interrupted change resumes it. saveAddresses must write the cluster file.
 func (s *Session) ChangeCoordinators(
-	ctx context.Context, added, removed string, waitTimeout time.Duration, saveAddresses func([]string) error,
+	ctx context.Context, added string, removed []string, waitTimeout time.Duration, saveAddresses func([]string) error,
 ) (*wire.Directory, error) {
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
 		return nil, err
 	}
-	request := &wire.UpdateDirectoryRequest{AddCoordinator: added, RemoveCoordinator: removed}
+	request := &wire.UpdateDirectoryRequest{AddCoordinator: added}
+	if len(removed) > 0 {
+		request.RemoveCoordinator, request.RemoveFurtherCoordinators = removed[0], removed[1:]
+	}
 	if err := s.checkChange(ctx, directory, request); err != nil {
 		return nil, fmt.Errorf("%w; nothing was changed", err)
 	}
@@ -119,10 +122,12 @@ func (s *Session) ChangeCoordinators(
 		return nil, err
 	}
 	// A released coordinator answers no more, and the directory forgets it. So the next run after an interruption needs
-	// a cluster file that names both the remaining coordinators and the removed one.
+	// a cluster file that names both the remaining coordinators and the removed ones.
 	addresses := directory.ListCoordinators()
-	if removed != "" && !slices.Contains(addresses, removed) {
-		addresses = append(addresses, removed)
+	for _, address := range removed {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
 	}
 	if err := saveAddresses(addresses); err != nil {
 		return nil, err
@@ -145,9 +150,6 @@ func (s *Session) SetReplicaCount(ctx context.Context, count uint32, waitTimeout
 	directory, err := s.GetCurrentDirectory(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if !directory.HasCatalogVersion(wire.CatalogVersion6) {
-		return nil, link.Errorf(link.CodeConflict, "the catalog has version %d; upgrade every coordinator first", directory.CatalogVersion)
 	}
 	request := &wire.UpdateDirectoryRequest{SetReplicaCount: &count}
 	if err := s.checkChange(ctx, directory, request); err != nil {
@@ -186,10 +188,15 @@ func (s *Session) waitForPlacement(ctx context.Context, directory *wire.Director
 // checkChange refuses a change that could not finish, or that would leave a group without a running majority. It adds the site
 // of an added coordinator to request.
 func (s *Session) checkChange(ctx context.Context, current *wire.Directory, request *wire.UpdateDirectoryRequest) error {
-	added, removed := request.AddCoordinator, request.RemoveCoordinator
-	isResumed := slices.Contains(s.ClusterFile.CoordinatorAddresses, removed) && (added == "" || slices.Contains(current.CoordinatorAddresses, added))
-	if known := current.ListCoordinators(); removed != "" && !slices.Contains(known, removed) && !isResumed {
-		return link.Errorf(link.CodeNotFound, "%s is not a coordinator; the coordinators are %v", removed, known)
+	if (request.SetReplicaCount != nil || len(request.RemoveFurtherCoordinators) > 0) && !current.HasCatalogVersion(wire.CatalogVersion6) {
+		return link.Errorf(link.CodeConflict, "the catalog has version %d; upgrade every coordinator first", current.CatalogVersion)
+	}
+	added := request.AddCoordinator
+	for _, removed := range append([]string{request.RemoveCoordinator}, request.RemoveFurtherCoordinators...) {
+		isResumed := slices.Contains(s.ClusterFile.CoordinatorAddresses, removed) && (added == "" || slices.Contains(current.CoordinatorAddresses, added))
+		if known := current.ListCoordinators(); removed != "" && !slices.Contains(known, removed) && !isResumed {
+			return link.Errorf(link.CodeNotFound, "%s is not a coordinator; the coordinators are %v", removed, known)
+		}
 	}
 	if added != "" {
 		status, err := s.waitForCoordinator(ctx, added, electionTimeout)
@@ -199,7 +206,7 @@ func (s *Session) checkChange(ctx context.Context, current *wire.Directory, requ
 		request.SetSites = map[string]string{added: status.Site}
 	}
 	next := proto.CloneOf(current)
-	if err := next.ApplyAssignmentChanges(request); err != nil && removed != "" {
+	if err := next.ApplyAssignmentChanges(request); err != nil && request.RemoveCoordinator != "" {
 		return link.Errorf(link.CodeConflict, "%v; use holdfast coordinators replace, or first holdfast settings replicas", err)
 	} else if err != nil {
 		return link.Errorf(link.CodeConflict, "%v", err)
@@ -226,7 +233,7 @@ func checkQuorums(next *wire.Directory, statuses Statuses) error {
 		down := slices.DeleteFunc(slices.Clone(members.Voters), func(address string) bool { return statuses[address] != nil })
 		isNewVoter := func(address string) bool { return !slices.Contains(leader.Members.Voters, address) }
 		if 2*len(down) >= len(members.Voters) || slices.ContainsFunc(down, isNewVoter) {
-			return fmt.Errorf("group %d would depend on %v, which do not answer; start or replace them first", groupID, down)
+			return fmt.Errorf("group %d would depend on %v, which do not answer; start or replace them first, or remove them all in one command", groupID, down)
 		}
 	}
 	return nil

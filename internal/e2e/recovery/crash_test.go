@@ -279,7 +279,7 @@ func TestCrashAtEachStepOfCoordinatorChangeLosesNothing(t *testing.T) {
 			// The command is refused until enough coordinators answer.
 			c.WaitUntil(func() error {
 				writeCount := 0
-				_, err := session.ChangeCoordinators(ctx, added, removed, clustertest.WaitTimeout, func(addresses []string) error {
+				_, err := session.ChangeCoordinators(ctx, added, []string{removed}, clustertest.WaitTimeout, func(addresses []string) error {
 					if writeCount++; writeCount >= crashingWrite {
 						crash()
 						return ctx.Err()

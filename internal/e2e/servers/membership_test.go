@@ -154,7 +154,7 @@ func TestReplaceResumesAfterTheRelease(t *testing.T) {
 	session := operator.NewSession(file, clustertest.WaitTimeout, slog.New(slog.DiscardHandler))
 	defer session.Close()
 	errInterrupted := errors.New("interrupted before the final cluster file")
-	_, err = session.ChangeCoordinators(t.Context(), newAddress, oldAddress, clustertest.WaitTimeout, func(addresses []string) error {
+	_, err = session.ChangeCoordinators(t.Context(), newAddress, []string{oldAddress}, clustertest.WaitTimeout, func(addresses []string) error {
 		if !slices.Contains(addresses, oldAddress) {
 			return errInterrupted
 		}

@@ -181,9 +181,9 @@ func TestStatusCountsAvailableShards(t *testing.T) {
 	}
 }
 
-func (c cluster) addCoordinator() string {
+func (c cluster) addCoordinator(site string) string {
 	address := c.SelectAddress()
-	c.StartCommand(c.NewCommand("coordinator", "--cluster-file", c.Manifest().ClusterFile, "--link-address", address, "--data-directory", c.T.TempDir()))
+	c.StartCommand(c.NewCommand("coordinator", "--cluster-file", c.Manifest().ClusterFile, "--link-address", address, "--data-directory", c.T.TempDir(), "--site", site))
 	c.WaitUntil(func() error {
 		return clustertest.RunOperatorCommand(c.T.Context(), c.Manifest().ClusterFile, cliutil.ExitSuccess, nil, "coordinators", "add", address)
 	})
@@ -209,13 +209,13 @@ func (c cluster) requireReplicaCount(expected int, file clustertest.File) {
 func TestReplicasFollowCoordinatorsUnlessChosen(t *testing.T) {
 	c := cluster{clustertest.Start(t, func(options *localcluster.Options) { options.Settings.ReplicasFollowCoordinators = true })}
 	file := c.Upload(clustertest.MakeContent(100))
-	second, _ := c.addCoordinator(), c.addCoordinator()
+	second, _ := c.addCoordinator(""), c.addCoordinator("")
 	c.requireReplicaCount(3, file)
 	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "coordinators", "remove", second)
 	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "settings", "replicas", "5")
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "replicas", "1")
-	c.addCoordinator()
-	c.addCoordinator()
+	c.addCoordinator("")
+	c.addCoordinator("")
 	c.requireReplicaCount(1, file)
 	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "settings", "replicas", "default")
 	c.requireReplicaCount(5, file)
@@ -223,4 +223,30 @@ func TestReplicasFollowCoordinatorsUnlessChosen(t *testing.T) {
 	c.requireReplicaCount(3, file)
 	c.ApplyToNodes(c.KillNode, "coordinator-0")
 	c.Upload(clustertest.MakeContent(100))
+}
+
+// This is the procedure of docs/recovery.md.
+func TestDestroyedSiteIsReplacedByAnother(t *testing.T) {
+	c := cluster{clustertest.Start(t, func(options *localcluster.Options) {
+		options.SiteCount, options.CoordinatorCount, options.GatewayCount = 3, 6, 6
+		options.Settings.ShardCount, options.Settings.ReplicasFollowCoordinators = 5, true
+	})}
+	file, gateway := c.Upload(clustertest.MakeContent(100)), c.connectOutside("site-2")
+	c.waitForTolerance(gateway, "site-0 site-1 site-2", 0)
+	c.ApplyToNodes(c.WipeNode, c.listSiteServers("site-2")...)
+	getAddress := func(name string) string { return c.GetNodeFlag(name, "--link-address") }
+	c.RequireOperatorCommand(cliutil.ExitConflict, nil, "coordinators", "remove", getAddress("coordinator-4"))
+	c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "coordinators", "remove", getAddress("coordinator-4"), getAddress("coordinator-5"))
+	for _, name := range []string{"gateway-4", "gateway-5"} {
+		c.RequireOperatorCommand(cliutil.ExitSuccess, nil, "gateways", "remove", "--confirm-stopped", getAddress(name))
+	}
+	c.waitForTolerance(gateway, "site-1", 0)
+	c.addCoordinator("site-3")
+	c.StartCommand(c.NewCommand("log-store", "--cluster-file", c.Manifest().ClusterFile, "--link-address", c.SelectAddress(),
+		"--data-directory", t.TempDir(), "--site", "site-3"))
+	c.waitForTolerance(gateway, "site-0 site-1 site-3", 0)
+	c.ApplyToNodes(c.KillNode, c.listSiteServers("site-0")...)
+	c.API = c.connectOutside("site-0")
+	c.Upload(clustertest.MakeContent(100))
+	c.WaitUntil(func() error { return c.CheckRead(file) })
 }

@@ -1027,11 +1027,13 @@ type UpdateDirectoryRequest struct {
 	// Edits Directory.server_sites; an empty value removes an entry. It needs catalog version 6.
 	SetSites map[string]string `protobuf:"bytes,570,rep,name=set_sites,json=setSites,proto3" json:"set_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The new Settings.replica_count, or zero to let it follow the coordinators. It needs catalog version 6.
-	SetReplicaCount *uint32          `protobuf:"varint,571,opt,name=set_replica_count,json=setReplicaCount,proto3,oneof" json:"set_replica_count,omitempty"`
-	SetRetention    *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
-	SetQuota        *QuotaChange     `protobuf:"bytes,240,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	SetReplicaCount *uint32 `protobuf:"varint,571,opt,name=set_replica_count,json=setReplicaCount,proto3,oneof" json:"set_replica_count,omitempty"`
+	// These leave together with remove_coordinator, so that none takes another's replicas. It needs catalog version 6.
+	RemoveFurtherCoordinators []string         `protobuf:"bytes,572,rep,name=remove_further_coordinators,json=removeFurtherCoordinators,proto3" json:"remove_further_coordinators,omitempty"`
+	SetRetention              *RetentionChange `protobuf:"bytes,150,opt,name=set_retention,json=setRetention,proto3" json:"set_retention,omitempty"`
+	SetQuota                  *QuotaChange     `protobuf:"bytes,240,opt,name=set_quota,json=setQuota,proto3" json:"set_quota,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *UpdateDirectoryRequest) Reset() {
@@ -1258,6 +1260,13 @@ func (x *UpdateDirectoryRequest) GetSetReplicaCount() uint32 {
 		return *x.SetReplicaCount
 	}
 	return 0
+}
+
+func (x *UpdateDirectoryRequest) GetRemoveFurtherCoordinators() []string {
+	if x != nil {
+		return x.RemoveFurtherCoordinators
+	}
+	return nil
 }
 
 func (x *UpdateDirectoryRequest) GetSetRetention() *RetentionChange {
@@ -1954,7 +1963,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0edialed_address\x18\x03 \x01(\tR\rdialedAddress\"G\n" +
 	"\x15WatchDirectoryRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x96\r\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd7\r\n" +
 	"\x16UpdateDirectoryRequest\x12\x1f\n" +
 	"\vadd_gateway\x18\x01 \x01(\tR\n" +
 	"addGateway\x12%\n" +
@@ -1985,7 +1994,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\radd_log_store\x18\xcc\x03 \x01(\tR\vaddLogStore\x12)\n" +
 	"\x10remove_log_store\x18\xcd\x03 \x01(\tR\x0eremoveLogStore\x12Q\n" +
 	"\tset_sites\x18\xba\x04 \x03(\v23.holdfast.wire.UpdateDirectoryRequest.SetSitesEntryR\bsetSites\x120\n" +
-	"\x11set_replica_count\x18\xbb\x04 \x01(\rH\x01R\x0fsetReplicaCount\x88\x01\x01\x12D\n" +
+	"\x11set_replica_count\x18\xbb\x04 \x01(\rH\x01R\x0fsetReplicaCount\x88\x01\x01\x12?\n" +
+	"\x1bremove_further_coordinators\x18\xbc\x04 \x03(\tR\x19removeFurtherCoordinators\x12D\n" +
 	"\rset_retention\x18\x96\x01 \x01(\v2\x1e.holdfast.wire.RetentionChangeR\fsetRetention\x128\n" +
 	"\tset_quota\x18\xf0\x01 \x01(\v2\x1a.holdfast.wire.QuotaChangeR\bsetQuota\x1a;\n" +
 	"\rSetSitesEntry\x12\x10\n" +

@@ -83,7 +83,9 @@ func (d *Directory) ApplyAssignmentChanges(request *UpdateDirectoryRequest) erro
 	if added := request.AddCoordinator; added != "" && !slices.Contains(previous, added) {
 		d.CoordinatorAddresses = append(d.CoordinatorAddresses, added)
 	}
-	d.CoordinatorAddresses = slices.DeleteFunc(d.CoordinatorAddresses, func(address string) bool { return address == request.RemoveCoordinator })
+	d.CoordinatorAddresses = slices.DeleteFunc(d.CoordinatorAddresses, func(address string) bool {
+		return address == request.RemoveCoordinator || d.HasCatalogVersion(CatalogVersion6) && slices.Contains(request.RemoveFurtherCoordinators, address)
+	})
 	needsAssignment := !slices.Equal(d.CoordinatorAddresses, previous)
 	if d.HasCatalogVersion(CatalogVersion6) {
 		hasChangedSite := slices.ContainsFunc(d.CoordinatorAddresses, func(address string) bool {
