@@ -82,6 +82,10 @@ func (g *Gateway) serveSegment(ctx context.Context, request *wire.ReadSegmentReq
 	if len(request.Sha256) != 32 {
 		return nil, payload, link.Errorf(link.CodeInvalid, "sha256 has %d bytes; expected 32", len(request.Sha256))
 	}
+	// The caller can ask the holders sooner than a starting gateway is confirmed.
+	if resolver := g.resolver.Load(); resolver == nil || !resolver.IsFileConfirmed([32]byte(request.Sha256)) {
+		return nil, payload, link.Errorf(link.CodeAborted, "gateway %s has not loaded the deletes of the file's shard since its start", g.address)
+	}
 	var verdict *wire.ReadSegmentResponse
 	if request.FileSize > 0 {
 		if err := checkSegment(request, request.FileSize); err != nil {

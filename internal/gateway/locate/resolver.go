@@ -180,6 +180,11 @@ func (r *Resolver) IsConfirmed() bool {
 	return r.registration.SkipsConfirmation || r.loadedShardCount.Load() == r.registration.ShardCount
 }
 
+// IsFileConfirmed reports whether Resolve answers for a file without waiting for its shard's first load.
+func (r *Resolver) IsFileConfirmed(sha256 [32]byte) bool {
+	return r.IsConfirmed() || r.getShard(r.config.Key.ComputeFileID(sha256)).isConfirmed()
+}
+
 func (r *Resolver) countShards(isCounted func(*shard) bool) (count int64) {
 	for _, s := range r.shards {
 		if isCounted(s) {
