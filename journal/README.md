@@ -76,6 +76,8 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [The proof's round trip, the copies of parts, and small uploads](upload-round-trips-and-parts.md)
 - [Transfers from the command line](transfers.md)
 - [Pack format](pack-format.md)
+- [Starting a large peer on a slow disk](peer-checkpoint.md)
+- [Bounding a peer's compactions and scrubs](peer-disk-budgets.md)
 
 ## Overload and failover
 

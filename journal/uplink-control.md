@@ -92,6 +92,19 @@ One of two 500 Mbit/s trials was throttled on the overloaded machine (photo p99 
 With four busy loops on its core, a 100 Mbit/s peer's capacity sank from 96 to 82% in 30 s, so a short queue lowers a fast link's capacity only if
 two measurements in a row agree. Ignoring short queues altogether was wrong: a property test found an estimate that stayed 14% too high.
 
+## Kernel queues
+
+`--tbf-burst` replaces the emulated modem with the kernel's `tbf`, one hop from the peer, and the delay is then that of the household's echoes. It revealed
+[two faults](bugs/household-queue-fills.md). The table is the worst 95th percentile of a download, photos and both, at 2, 5 and 20 Mbit/s with eight gateways,
+in one run of 30 s each on three cores of a busy machine.
+
+| Bucket | Round trip | 67e65ec4 | Fixed |
+| --- | --- | --- | --- |
+| 4 kB | 0 ms | 506 ms | 17 ms |
+| 4 kB | 2 to 120 ms | 32 ms | 30 ms |
+| 128 KiB | 0 ms | 983 ms | 18 ms |
+| 128 KiB | 2 to 120 ms | 242 ms | 38 ms |
+
 ## Idle traffic
 
 | Source | MB a day | Basis |

@@ -15,6 +15,8 @@ import (
 const (
 	// ModemQueue is the capacity of each direction's queue, as transmission time.
 	ModemQueue = 500 * time.Millisecond
+	// MinKernelBurstBytes holds two packets.
+	MinKernelBurstBytes = 3200
 
 	downlinkFactor = 8
 	mtu            = 1500
@@ -30,6 +32,9 @@ type Link struct {
 	HasIdealDownlink bool
 	// HasLargeMTU lets new connections send 32 KB packets, which cost less CPU time between hosts.
 	HasLargeMTU bool
+	// KernelBurstBytes, unless 0, replaces the emulated queues with the kernel's tbf, whose buckets have this size.
+	// Both rates must then be set, and Statistics has no delays.
+	KernelBurstBytes int
 }
 
 // NewLink returns a link whose downlink is 8 times its uplink.
@@ -43,6 +48,10 @@ func (l Link) RemoveLimits() Link { return Link{RoundTrip: l.RoundTrip, HasLarge
 func (l Link) validate() error {
 	if l.UplinkBytesPerSecond < 0 || l.DownlinkBytesPerSecond < 0 || l.RoundTrip < 0 || !(l.LossRate >= 0 && l.LossRate <= 1) {
 		return fmt.Errorf("link is %+v; expected no negative value, and a loss rate of at most 1", l)
+	}
+	isLimited := l.UplinkBytesPerSecond > 0 && l.DownlinkBytesPerSecond > 0 && !l.HasIdealDownlink && !l.HasLargeMTU
+	if l.KernelBurstBytes != 0 && (l.KernelBurstBytes < MinKernelBurstBytes || !isLimited) {
+		return fmt.Errorf("link is %+v; kernel queues need both rates, and a burst of at least %d bytes", l, MinKernelBurstBytes)
 	}
 	return nil
 }

@@ -37,6 +37,14 @@ type Home struct {
 	deviceIndex                       int
 	uplink, downlink                  forwarder
 	forwardedPorts                    []int
+	router                            *router // nil without kernel queues
+}
+
+// router is a namespace between a home and its TUN device, with a tbf queue on each side. On the home's own device such
+// a queue would stay short, because TCP limits the bytes that it keeps in its host's queues.
+type router struct {
+	namespace                  *os.File
+	uplinkIndex, downlinkIndex int
 }
 
 // NewNetwork adds HostAddress to this host. It needs root or an earlier call of Isolate. The seed determines the losses.
@@ -58,7 +66,7 @@ func (n *Network) AddHome(link Link) (*Home, error) {
 	home := &Home{address: binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(net.ParseIP(HostAddress).To4())+1+uint32(index))}
 	home.uplink.queue.random = rand.New(rand.NewPCG(n.seed, uint64(2*index)))
 	home.downlink.queue.random = rand.New(rand.NewPCG(n.seed, uint64(2*index+1)))
-	err := home.createDevices(fmt.Sprint("home", index))
+	err := home.createDevices(fmt.Sprint("home", index), link.KernelBurstBytes > 0)
 	if err == nil {
 		err = home.SetLink(link)
 	}
@@ -90,6 +98,9 @@ func (h *Home) closeFiles() {
 	for _, file := range []*os.File{h.homeDevice, h.hostDevice, h.namespace} {
 		file.Close()
 	}
+	if h.router != nil {
+		h.router.namespace.Close()
+	}
 }
 
 // GetAddress returns the home's IP address, which the host can reach.
@@ -103,11 +114,18 @@ func (h *Home) SetLink(link Link) error {
 	if err := link.validate(); err != nil {
 		return err
 	}
-	h.uplink.setConditions(link.UplinkBytesPerSecond, link)
-	if link.HasIdealDownlink {
-		link.DownlinkBytesPerSecond, link.LossRate = 0, 0
+	if hasRouter := h.router != nil; hasRouter != (link.KernelBurstBytes > 0) {
+		return fmt.Errorf("KernelBurstBytes is %d; a home cannot change between kernel and emulated queues", link.KernelBurstBytes)
 	}
-	h.downlink.setConditions(link.DownlinkBytesPerSecond, link)
+	emulated := link
+	if h.router != nil {
+		emulated.UplinkBytesPerSecond, emulated.DownlinkBytesPerSecond = 0, 0
+	}
+	h.uplink.setConditions(emulated.UplinkBytesPerSecond, emulated)
+	if link.HasIdealDownlink {
+		emulated.DownlinkBytesPerSecond, emulated.LossRate = 0, 0
+	}
+	h.downlink.setConditions(emulated.DownlinkBytesPerSecond, emulated)
 	return h.configureDevice(link)
 }
 

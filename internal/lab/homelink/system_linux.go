@@ -103,11 +103,13 @@ func runInNamespace(enter, function func() error) error {
 
 // Run calls function inside the home. Sockets that it opens and processes that it starts stay there.
 // Other goroutines are outside, so it must dial IP addresses and not names.
-func (h *Home) Run(function func() error) error {
-	return runInNamespace(func() error { return unix.Setns(int(h.namespace.Fd()), unix.CLONE_NEWNET) }, function)
+func (h *Home) Run(function func() error) error { return runInside(h.namespace, function) }
+
+func runInside(namespace *os.File, function func() error) error {
+	return runInNamespace(func() error { return unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET) }, function)
 }
 
-func (h *Home) createDevices(name string) (err error) {
+func (h *Home) createDevices(name string, hasRouter bool) (err error) {
 	var hostIndex int
 	if h.hostDevice, hostIndex, err = createDevice(name, idealMTU, nil); err != nil {
 		return err
@@ -115,6 +117,22 @@ func (h *Home) createDevices(name string) (err error) {
 	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: hostIndex, Dst: netlink.NewIPNet(h.address), Src: net.ParseIP(HostAddress)}); err != nil {
 		return err
 	}
+	address := h.address
+	if hasRouter {
+		address = nil
+	}
+	err = h.createNamespace(func() (err error) {
+		h.homeDevice, h.deviceIndex, err = createDevice(name, mtu, address)
+		return err
+	})
+	if err != nil || !hasRouter {
+		return err
+	}
+	return h.insertRouter()
+}
+
+// createNamespace sets the home's namespace, and calls configure inside it.
+func (h *Home) createNamespace(configure func() error) error {
 	return runInNamespace(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func() (err error) {
 		if h.namespace, err = os.Open(threadNamespacePath); err != nil {
 			return err
@@ -122,15 +140,25 @@ func (h *Home) createDevices(name string) (err error) {
 		if _, err := startLoopback(); err != nil {
 			return err
 		}
-		h.homeDevice, h.deviceIndex, err = createDevice(name, mtu, h.address)
-		return err
+		return configure()
 	})
+}
+
+func newDefaultRoute(deviceIndex int) *netlink.Route {
+	return &netlink.Route{LinkIndex: deviceIndex, Dst: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}}
 }
 
 // configureDevice selects CUBIC, which a route may name even if the host does not allow it as a namespace's default.
 func (h *Home) configureDevice(link Link) error {
 	const headerBytes = 40
-	route := &netlink.Route{LinkIndex: h.deviceIndex, Dst: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}, Congctl: "cubic"}
+	route := newDefaultRoute(h.deviceIndex)
+	route.Congctl = "cubic"
+	if h.router != nil {
+		route.Gw, route.Flags = net.ParseIP(routerAddress), unix.RTNH_F_ONLINK
+		if err := h.router.setQueues(link); err != nil {
+			return fmt.Errorf("set the tbf queues: %w", err)
+		}
+	}
 	if link.HasIdealDownlink {
 		route.AdvMSS = idealMTU - headerBytes
 	}

@@ -17,6 +17,6 @@ func (n *Network) EnableNAT() error { return errNeedsLinux }
 
 func prepareHost() error { return errNeedsLinux }
 
-func (h *Home) createDevices(string) error { return errNeedsLinux }
+func (h *Home) createDevices(string, bool) error { return errNeedsLinux }
 
 func (h *Home) configureDevice(Link) error { return errNeedsLinux }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	bytesPerMegabit = 1e6 / 8
-	maxTrialCount   = 2000
+	bytesPerMegabit     = 1e6 / 8
+	maxTrialCount       = 2000
+	maxKernelBurstBytes = 1 << 20
 )
 
 // pacers create an Uplink for a link of the given rate.
@@ -37,8 +38,10 @@ type Options struct {
 	LossRates         []float64
 	Pacers, Scenarios []string
 	GatewayCount      int
-	Duration          time.Duration
-	Seed              uint64
+	// KernelBurstBytes is that of homelink.Link.
+	KernelBurstBytes int
+	Duration         time.Duration
+	Seed             uint64
 }
 
 // NewDefaultOptions returns a grid that needs a few cores.
@@ -58,8 +61,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the grid has %d trials; expected 1 to %d", trialCount, maxTrialCount)
 	case slices.ContainsFunc(o.UplinkMbits, func(rate float64) bool { return !(rate >= 0.1 && rate <= 1000) }):
 		return fmt.Errorf("uplinks are %v; expected 0.1 to 1000 Mbit/s", o.UplinkMbits)
-	case slices.Min(o.RoundTrips) < 2*time.Millisecond || slices.Max(o.RoundTrips) > time.Second:
-		return fmt.Errorf("round trips are %v; expected 2ms to 1s", o.RoundTrips)
+	case slices.Min(o.RoundTrips) < 0 || slices.Max(o.RoundTrips) > time.Second:
+		return fmt.Errorf("round trips are %v; expected 0s to 1s", o.RoundTrips)
 	case slices.ContainsFunc(o.LossRates, func(rate float64) bool { return !(rate >= 0 && rate <= 0.1) }):
 		return fmt.Errorf("loss rates are %v; expected 0 to 0.1", o.LossRates)
 	case slices.ContainsFunc(o.Pacers, func(name string) bool { return pacers[name] == nil }):
@@ -68,6 +71,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("scenarios are %v; expected some of %v", o.Scenarios, slices.Sorted(maps.Keys(scenarios)))
 	case o.GatewayCount < 1 || o.GatewayCount > 128:
 		return fmt.Errorf("gateway count is %d; expected 1 to 128", o.GatewayCount)
+	case o.KernelBurstBytes != 0 && (o.KernelBurstBytes < homelink.MinKernelBurstBytes || o.KernelBurstBytes > maxKernelBurstBytes):
+		return fmt.Errorf("tbf burst is %d bytes; expected 0, or %d to %d", o.KernelBurstBytes, homelink.MinKernelBurstBytes, maxKernelBurstBytes)
 	case o.Duration < time.Second || o.Duration > time.Hour:
 		return fmt.Errorf("duration is %v; expected 1s to 1h", o.Duration)
 	}
@@ -90,7 +95,9 @@ type Result struct {
 	Utilization float64 `json:"utilization"`
 	// DownlinkUtilization is the share of the downlink that carried IP bytes.
 	DownlinkUtilization float64 `json:"downlink_utilization"`
-	// The delays are those of the modem's queues.
+	// HouseholdDelayP95Ms is what the echoes of another program in the home took beyond the round trip without queues.
+	HouseholdDelayP95Ms int64 `json:"household_delay_p95_ms"`
+	// These delays are those of the emulated queues, and 0 with the kernel's.
 	UplinkDelayP95Ms   int64 `json:"uplink_delay_p95_ms"`
 	DownlinkDelayP95Ms int64 `json:"downlink_delay_p95_ms"`
 	PingP99Ms          int64 `json:"ping_p99_ms"`
@@ -107,11 +114,11 @@ type Report []Result
 // WriteSummary writes a table.
 func (r Report) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tMbit/s\tRTT ms\tloss\tpacer\testimates\tpadding MB\tup used\tup p95\tdown used\tdown p95\tping p99\tphoto p50\tphoto p99\tlate")
+	fmt.Fprintln(table, "scenario\tMbit/s\tRTT ms\tloss\tpacer\testimates\tpadding MB\tup used\thousehold p95\tup p95\tdown used\tdown p95\tping p99\tphoto p50\tphoto p99\tlate")
 	for _, row := range r {
-		fmt.Fprintf(table, "%s\t%g\t%d\t%g%%\t%s\t%.0f%% %.0f%%\t%.1f\t%.1f%%\t%d\t%.0f%%\t%d\t%d\t%d\t%d\t%d/%d\n",
+		fmt.Fprintf(table, "%s\t%g\t%d\t%g%%\t%s\t%.0f%% %.0f%%\t%.1f\t%.1f%%\t%d\t%d\t%.0f%%\t%d\t%d\t%d\t%d\t%d/%d\n",
 			row.Scenario, row.UplinkMbits, row.RoundTripMs, 100*row.LossRate, row.Pacer, 100*row.FirstEstimate, 100*row.LastEstimate,
-			float64(row.PaddingBytes)/1e6, 100*row.Utilization, row.UplinkDelayP95Ms,
+			float64(row.PaddingBytes)/1e6, 100*row.Utilization, row.HouseholdDelayP95Ms, row.UplinkDelayP95Ms,
 			100*row.DownlinkUtilization, row.DownlinkDelayP95Ms, row.PingP99Ms, row.PhotoP50Ms, row.PhotoP99Ms, row.LatePhotoCount, row.PhotoCount)
 	}
 	return table.Flush()

@@ -21,7 +21,8 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 	for name, change := range map[string]func(*Options){
 		"empty grid": func(o *Options) { o.RoundTrips = nil },
 		"uplink":     func(o *Options) { o.UplinkMbits = []float64{math.NaN()} },
-		"round trip": func(o *Options) { o.RoundTrips = []time.Duration{0} },
+		"round trip": func(o *Options) { o.RoundTrips = []time.Duration{-1} },
+		"burst":      func(o *Options) { o.KernelBurstBytes = 1 },
 		"loss rate":  func(o *Options) { o.LossRates = []float64{-1} },
 		"pacer":      func(o *Options) { o.Pacers = []string{"unknown"} },
 		"scenario":   func(o *Options) { o.Scenarios = []string{"unknown"} },
@@ -45,7 +46,14 @@ func TestDownloadStaysWithinLink(t *testing.T) {
 		testutil.ReportMissingPrerequisite(t, err)
 	}
 	device.Close()
+	for _, burstBytes := range []int{0, homelink.MinKernelBurstBytes} {
+		checkDownload(t, burstBytes)
+	}
+}
+
+func checkDownload(t *testing.T, burstBytes int) {
 	options := NewDefaultOptions()
+	options.KernelBurstBytes, options.RoundTrips[0] = burstBytes, 0
 	options.UplinkMbits, options.Scenarios, options.Duration = []float64{5}, []string{"download"}, 3*time.Second
 	report, err := Run(t.Context(), options)
 	testutil.RequireNoError(t, err)

@@ -37,9 +37,9 @@ type trial struct {
 	home    *homelink.Home
 	link    homelink.Link
 	// conns are the gateways' ends.
-	conns          []*link.Conn
-	latePhotoCount atomic.Int64
-	pings, photos  latencyLog
+	conns                 []*link.Conn
+	latePhotoCount        atomic.Int64
+	pings, photos, echoes latencyLog
 }
 
 type latencyLog struct {
@@ -65,6 +65,7 @@ func (l *latencyLog) getQuantileMs(share float64) int64 {
 func runTrial(ctx context.Context, network *homelink.Network, options *Options, result *Result) (err error) {
 	rate := result.UplinkMbits * bytesPerMegabit
 	t := &trial{options: options, link: homelink.NewLink(int64(rate), time.Duration(result.RoundTripMs)*time.Millisecond, result.LossRate)}
+	t.link.KernelBurstBytes = options.KernelBurstBytes
 	if t.home, err = network.AddHome(t.link); err != nil {
 		return err
 	}
@@ -75,6 +76,7 @@ func runTrial(ctx context.Context, network *homelink.Network, options *Options, 
 		return fmt.Errorf("scenario %s at %g Mbit/s: %w", result.Scenario, result.UplinkMbits, err)
 	}
 	result.PhotoCount, result.LatePhotoCount = len(t.photos.latencies), t.latePhotoCount.Load()
+	result.HouseholdDelayP95Ms = t.echoes.getQuantileMs(0.95) - result.RoundTripMs
 	result.PingP99Ms, result.PhotoP50Ms, result.PhotoP99Ms = t.pings.getQuantileMs(0.99), t.photos.getQuantileMs(0.5), t.photos.getQuantileMs(0.99)
 	return nil
 }
@@ -95,6 +97,9 @@ func (t *trial) measureScenario(result *Result, rate float64) error {
 	t.home.TakeStatistics()
 	initialBytes := t.sumReceivedBytes()
 	t.tasks.Go(t.sendPings)
+	if err := t.startEchoes(); err != nil {
+		return err
+	}
 	syncutil.Sleep(t.ctx, t.options.Duration)
 	traffic := t.home.TakeStatistics()
 	result.Utilization = float64(t.sumReceivedBytes()-initialBytes) / traffic.Uplink.Duration.Seconds() / rate

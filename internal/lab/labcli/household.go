@@ -14,7 +14,7 @@ func newHouseholdCommand() *cobra.Command {
 		Use:   "household",
 		Short: "Measure how a peer shares emulated home links with the household",
 		Long: `Runs every combination of the flags at once, each on its own emulated link. It needs Linux and /dev/net/tun.
-Prints the peer's estimates and use of the uplink, the delay in the modem's queues, and latencies, in milliseconds.
+Prints the peer's estimates and use of the uplink, the delay of the household's echoes and of the emulated queues, and latencies, in milliseconds.
 
 Pacers:
   none      TCP alone
@@ -40,6 +40,7 @@ Scenarios:
 	flags.StringSliceVar(&options.Pacers, "pacers", options.Pacers, "pacers to compare")
 	flags.StringSliceVar(&options.Scenarios, "scenarios", options.Scenarios, "scenarios to run")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "connections of each peer")
+	flags.IntVar(&options.KernelBurstBytes, "tbf-burst", 0, "use the kernel's tbf queues, one hop from the peer, with buckets of this many bytes")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "measured time of each scenario")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the losses and the photos")
 

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -77,6 +78,14 @@ func (u *Uplink) attach(conn *Conn) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.conns = append(u.conns, conn)
+	conn.share.path.LeavesHost = isOtherHost(conn.transport.LocalAddr(), conn.transport.RemoteAddr())
+}
+
+// isOtherHost reports whether a socket's remote address is not one of this host's.
+func isOtherHost(localAddress, remoteAddress net.Addr) bool {
+	local, hasLocal := localAddress.(*net.TCPAddr)
+	remote, hasRemote := remoteAddress.(*net.TCPAddr)
+	return hasLocal && hasRemote && !remote.IP.IsLoopback() && !remote.IP.Equal(local.IP)
 }
 
 func (u *Uplink) detach(conn *Conn) {

@@ -16,7 +16,7 @@ import (
 const testRoundTrip = 40 * time.Millisecond
 
 // forwardThroughModem copies source to destination through an unbounded queue, until either closes.
-func forwardThroughModem(source, destination net.Conn, bytesPerSecond int) {
+func forwardThroughModem(source, destination net.Conn, bytesPerSecond int, roundTrip time.Duration) {
 	packets := make(chan delayedWrite, 1<<14)
 	var delivery sync.WaitGroup
 	defer delivery.Wait()
@@ -39,7 +39,7 @@ func forwardThroughModem(source, destination net.Conn, bytesPerSecond int) {
 			return
 		}
 		freeAt = time.Now().Add(max(time.Until(freeAt), 0) + time.Duration(count)*time.Second/time.Duration(bytesPerSecond))
-		packets <- delayedWrite{bytes.Clone(buffer[:count]), freeAt.Add(testRoundTrip / 2)}
+		packets <- delayedWrite{bytes.Clone(buffer[:count]), freeAt.Add(roundTrip / 2)}
 	}
 }
 
@@ -49,13 +49,13 @@ func connectThroughModem(t *testing.T, uplink *Uplink, bytesPerSecond int) (peer
 	handler := CallerFunc(func(context.Context, Request) (Response, error) { return Response{}, nil })
 	peer, peerSide := startPipeConn(t, Options{Uplink: uplink, Handler: handler})
 	gateway, gatewaySide := startPipeConn(t, Options{Handler: handler})
-	forwarders.Go(func() { forwardThroughModem(peerSide, gatewaySide, bytesPerSecond) })
-	forwarders.Go(func() { forwardThroughModem(gatewaySide, peerSide, bytesPerSecond) })
+	forwarders.Go(func() { forwardThroughModem(peerSide, gatewaySide, bytesPerSecond, testRoundTrip) })
+	forwarders.Go(func() { forwardThroughModem(gatewaySide, peerSide, bytesPerSecond, testRoundTrip) })
 	return peer, gateway
 }
 
 // checkPacing sends 20 s of data, and makes small calls in the second half of that time.
-func checkPacing(t *testing.T, sender *Conn, bytesPerSecond int) {
+func checkPacing(t *testing.T, sender *Conn, bytesPerSecond int, roundTrip time.Duration) {
 	var transfer sync.WaitGroup
 	defer transfer.Wait()
 	transfer.Go(func() {
@@ -70,7 +70,7 @@ func checkPacing(t *testing.T, sender *Conn, bytesPerSecond int) {
 		start := time.Now()
 		_, err := sender.Call(t.Context(), Request{})
 		testutil.RequireNoError(t, err)
-		if delay := time.Since(start) - testRoundTrip; delay > 35*time.Millisecond {
+		if delay := time.Since(start) - roundTrip; delay > 35*time.Millisecond {
 			t.Fatalf("a small call was queued for %v of virtual time; expected at most 35ms", delay)
 		}
 	}
@@ -81,8 +81,8 @@ func TestBothDirectionsOfModemArePaced(t *testing.T) {
 		const rate = 400_000
 		peer, gateway := connectThroughModem(t, NewUplink(0), rate)
 		time.Sleep(time.Second)
-		checkPacing(t, peer, rate)
-		checkPacing(t, gateway, rate)
+		checkPacing(t, peer, rate, testRoundTrip)
+		checkPacing(t, gateway, rate, testRoundTrip)
 	})
 }
 
@@ -157,4 +157,36 @@ func TestSlowUplinkSendsOneMarkerForThreePackets(t *testing.T) {
 			t.Errorf("%d packets had %d markers; expected about a third as many", packetCount, markerCount)
 		}
 	})
+}
+
+// addressedSocket gives a pipe the addresses of a TCP connection.
+type addressedSocket struct {
+	net.Conn
+	local, remote string
+}
+
+func (s addressedSocket) LocalAddr() net.Addr  { return &net.TCPAddr{IP: net.ParseIP(s.local)} }
+func (s addressedSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(s.remote)} }
+
+func TestOnlyConnectionWithinHostIsUnpaced(t *testing.T) {
+	const rate = 800_000
+	for remoteAddress, isPaced := range map[string]bool{"192.0.2.2": true, "192.0.2.1": false, "127.0.0.2": false, "::1": false} {
+		synctest.Test(t, func(t *testing.T) {
+			var forwarders sync.WaitGroup
+			t.Cleanup(forwarders.Wait)
+			uplink, handler := NewUplink(0), CallerFunc(func(context.Context, Request) (Response, error) { return Response{}, nil })
+			socket, peerSide := net.Pipe()
+			peer := startPlainConn(t, addressedSocket{socket, "192.0.2.1", remoteAddress}, Options{Uplink: uplink})
+			_, gatewaySide := startPipeConn(t, Options{Handler: handler})
+			forwarders.Go(func() { forwardThroughModem(peerSide, gatewaySide, rate, 0) })
+			forwarders.Go(func() { forwardThroughModem(gatewaySide, peerSide, rate, 0) })
+			time.Sleep(time.Second)
+			if isMeasured := uplink.MeasureCapacity(t.Context()); isMeasured != isPaced {
+				t.Fatalf("MeasureCapacity returned %v for a short path to %s; expected %v", isMeasured, remoteAddress, isPaced)
+			}
+			if isPaced {
+				checkPacing(t, peer, rate, 0)
+			}
+		})
+	}
 }

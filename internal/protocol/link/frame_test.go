@@ -25,6 +25,7 @@ type inputSocket struct {
 func (s inputSocket) Read(p []byte) (int, error)     { return s.input.Read(p) }
 func (inputSocket) Write(p []byte) (int, error)      { return len(p), nil }
 func (inputSocket) Close() error                     { return nil }
+func (inputSocket) LocalAddr() net.Addr              { return nil }
 func (inputSocket) RemoteAddr() net.Addr             { return nil }
 func (inputSocket) SetWriteDeadline(time.Time) error { return nil }
 

@@ -72,8 +72,8 @@ func measureReceiving(t *testing.T, bytesPerSecond int, usesThreshold bool) (res
 		gateway := newConn(transport, transport, Options{})
 		t.Cleanup(func() { _ = gateway.Close() })
 		tasks.Go(gateway.run)
-		tasks.Go(func() { forwardThroughModem(peerSide, gatewaySide, bytesPerSecond) })
-		tasks.Go(func() { forwardThroughModem(gatewaySide, peerSide, bytesPerSecond) })
+		tasks.Go(func() { forwardThroughModem(peerSide, gatewaySide, bytesPerSecond, testRoundTrip) })
+		tasks.Go(func() { forwardThroughModem(gatewaySide, peerSide, bytesPerSecond, testRoundTrip) })
 		time.Sleep(time.Second)
 
 		for size := 3000; size < bytesPerSecond/2; size += size / 2 {

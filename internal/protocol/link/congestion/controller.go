@@ -63,6 +63,7 @@ type Controller struct {
 	outlier   float64
 	outlierAt time.Time
 
+	shaper            shaper
 	current, previous interval
 	// hasSeenEmptyQueue is set if a sample since the last idle period had no severe delay.
 	hasSeenEmptyQueue      bool
@@ -83,6 +84,9 @@ type episode struct {
 	isSevere  bool
 	// isForeign is set if the queue existed before the sender started.
 	isForeign bool
+	// shaper is the controller's at the episode's start, when the last sampled byte left the modem at departedAt.
+	shaper     shaper
+	departedAt time.Time
 }
 
 // SetCapacity replaces the capacity, such as with that of an earlier run.
@@ -127,6 +131,7 @@ func (c *Controller) AddSample(sample Sample, now time.Time) {
 	if c.sampledAt = now; sample.Delay < severeDelay+c.getPacketAllowance() {
 		c.hasSeenEmptyQueue = true
 	}
+	c.shaper.addSample(sample, c.capacity)
 	if c.current.addSample(sample, now); !c.current.isComplete(now) {
 		return
 	}
@@ -179,15 +184,19 @@ func (c *Controller) isCongestionEvident() bool {
 // raiseRate follows an interval without a queue. The gain grows slowly near the capacity, and faster beyond it.
 func (c *Controller) raiseRate() {
 	sustainedRate := c.current.getSustainedRate()
-	if c.previous.byteCount > 0 {
+	mayHideQueue := c.shaper.mayHideQueue(c.capacity)
+	if c.previous.byteCount > 0 && !mayHideQueue {
 		both := interval{orderedBytes: c.previous.orderedBytes + c.current.orderedBytes, first: c.previous.first, last: c.current.last}
 		c.provenRate = max(c.provenRate, both.getSustainedRate())
 	}
 	if c.capacity == 0 || sustainedRate < outlierShare*c.capacity*c.gain {
 		return // The present rate is untested.
 	}
+	if mayHideQueue && c.gain >= shaperGain {
+		return
+	}
 	step := minGainStep
-	if excess := c.gain - 1; excess > 0 && c.current.delay < mildDelay/2 {
+	if excess := c.gain - 1; excess > 0 && c.current.delay < mildDelay/2 && !mayHideQueue {
 		step = min(max(step, excess/2+2*excess*excess), c.gain)
 	}
 	feedbackDelay := c.current.baseRoundTrip + 2*minIntervalDuration
@@ -201,6 +210,7 @@ func (c *Controller) lowerRate() {
 	capacity, _ := c.GetCapacity()
 	if c.episode == nil {
 		c.episode = &episode{rate: max(capacity, c.current.getDeliveryRate()), isForeign: !c.hasSeenEmptyQueue}
+		c.episode.shaper, c.episode.departedAt = c.shaper, c.current.last.departedAt
 		if c.previous.delay >= severeDelay && !c.previous.hasIdleTime {
 			c.episode.addInterval(&c.previous)
 		}
@@ -258,8 +268,9 @@ func (c *Controller) endEpisode() {
 }
 
 func (c *Controller) updateCapacity(e *episode) {
-	capacity, isSaturated := c.GetCapacity()
 	measured := float64(e.byteCount) / e.duration.Seconds()
+	c.estimateBucket(e, measured)
+	capacity, isSaturated := c.GetCapacity()
 	if isSaturated {
 		// A bound at the pacing rate would cut off only errors upwards, and the capacity would sink with each episode.
 		measured = min(measured, c.capacity*(c.gain+maxMeasurementError))
@@ -278,5 +289,15 @@ func (c *Controller) updateCapacity(e *episode) {
 		// The remaining case is jitter, in which the delivery rate merely repeats the pacing rate.
 		weight := min(e.duration.Seconds()/(2*smoothingTime.Seconds()), 0.5)
 		c.SetCapacity(max(c.capacity+weight*(measured-c.capacity), min(measured, c.provenRate)))
+	}
+}
+
+// estimateBucket follows an episode in which the link delivered measured. Whatever it delivered beyond that rate before
+// the queue formed came from a shaper's bucket, unless the capacity has changed.
+func (c *Controller) estimateBucket(e *episode, measured float64) {
+	isUnchanged := c.capacity == 0 || measured > (1-maxMeasurementError)*c.capacity && outlierShare*measured < c.capacity
+	bucketBytes := e.shaper.computeExcessBytes(measured, e.departedAt)
+	if e.isSevere && isUnchanged && bucketBytes > max(measured*severeDelay.Seconds(), 3*packetSize) {
+		c.shaper.bucketBytes, c.provenRate = min(max(c.shaper.bucketBytes, bucketBytes), maxShaperBytes), 0
 	}
 }

@@ -19,6 +19,8 @@ type modem struct {
 	roundTrip  time.Duration
 	// otherShare is the household's traffic, which does not adapt.
 	capacity, otherShare, queuedBytes float64
+	// bucketBytes is the size of a shaper's token bucket. Its tokens are a negative queuedBytes.
+	bucketBytes float64
 	// offeredRate, if not 0, is all that the sender has to send. Otherwise it has a backlog.
 	offeredRate float64
 	// drawExtraDelay, if set, returns a delay that does not depend on the sender.
@@ -57,8 +59,8 @@ func (m *modem) simulateSending(duration time.Duration) (utilization float64, de
 			rate = m.offeredRate
 		}
 		utilization += rate / m.capacity * float64(modelStep) / float64(duration)
-		m.queuedBytes = max(m.queuedBytes+(rate-(1-m.otherShare)*m.capacity)*modelStep.Seconds(), 0)
-		delay := time.Duration(m.queuedBytes / m.capacity * float64(time.Second))
+		m.queuedBytes = max(m.queuedBytes+(rate-(1-m.otherShare)*m.capacity)*modelStep.Seconds(), -m.bucketBytes)
+		delay := time.Duration(max(m.queuedBytes, 0) / m.capacity * float64(time.Second))
 		if delays = append(delays, delay); m.drawExtraDelay != nil {
 			delay += m.drawExtraDelay()
 		}
@@ -130,6 +132,32 @@ func TestControllerLeavesRoomForCallAndRestoresCapacity(t *testing.T) {
 		m.requireSending(t, time.Minute, 0.5, 40*time.Millisecond)
 		m.now, m.otherShare, m.pending = m.now.Add(time.Minute), 0, nil
 		m.requireSending(t, time.Second, 0.8, 30*time.Millisecond)
+	})
+}
+
+// Each pause refills the bucket, and the next transfer then meets no queue until it is empty.
+func TestShaperBucketIsNotTakenForCapacity(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := drawUnusedModem(t)
+		m.capacity, m.bucketBytes = 125e3*rapid.Float64Range(2, 50).Draw(t, "slowMbits"), rapid.Float64Range(0, 256e3).Draw(t, "bucketBytes")
+		m.roundTrip -= 20 * time.Millisecond * time.Duration(rapid.IntRange(0, 1).Draw(t, "isShorter"))
+		m.simulateSending(10 * time.Second)
+		queuedCount := 0
+		for range 20 {
+			m.offeredRate = 100
+			m.simulateSending(3 * time.Second)
+			m.offeredRate = 0
+			if _, delay := m.simulateSending(3 * time.Second); delay > 35*time.Millisecond {
+				queuedCount++
+			}
+		}
+		if queuedCount > 2 {
+			t.Fatalf("%d of 20 transfers caused a queue; expected at most 2, which reveal the bucket", queuedCount)
+		}
+		m.requireSending(t, time.Minute, 0.9, 30*time.Millisecond)
+		m.capacity *= 4
+		m.simulateSending(time.Minute)
+		m.requireSending(t, time.Minute, 0.9, 30*time.Millisecond)
 	})
 }
 

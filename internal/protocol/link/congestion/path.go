@@ -8,14 +8,19 @@ import (
 const (
 	// A path's base round trip is the minimum of two periods of this length, so it follows a change of route.
 	basePeriod = 5 * time.Minute
-	// A path with a base round trip below maxLocalRoundTrip crosses no modem.
+	// A path within one host that has a longer base round trip than maxLocalRoundTrip leads through a proxy or a tunnel.
 	maxLocalRoundTrip = time.Millisecond
+	// minAveragingTime replaces a shorter round trip in GetRecentBytes, because markers are about that far apart.
+	minAveragingTime = 20 * time.Millisecond
 	// initialWindow is what TCP sends in the first round trip after idleness (RFC 6928).
 	initialWindow = 14 << 10
 )
 
 // Path estimates the queueing delay of one connection's sending direction. The zero value has no samples.
 type Path struct {
+	// LeavesHost is set if the receiver has another host's address. No round trip then rules out a modem.
+	LeavesHost bool
+
 	periodStart               time.Time
 	minRoundTrip, previousMin time.Duration
 	// baseOffset is the receiver's timestamp minus the time of sending since origin, for a marker that was not queued.
@@ -31,7 +36,7 @@ type Path struct {
 func (p *Path) AddSample(sentAt, now time.Time, timestamp time.Duration, byteCount int) time.Duration {
 	roundTrip := now.Sub(sentAt)
 	if !p.HasSample() {
-		*p = Path{periodStart: now, minRoundTrip: roundTrip, previousMin: roundTrip, origin: sentAt, baseOffset: timestamp}
+		p.periodStart, p.minRoundTrip, p.previousMin, p.origin, p.baseOffset = now, roundTrip, roundTrip, sentAt, timestamp
 	} else if now.Sub(p.periodStart) > basePeriod {
 		p.periodStart, p.previousMin, p.minRoundTrip = now, p.minRoundTrip, roundTrip
 	}
@@ -54,13 +59,15 @@ func (p *Path) HasSample() bool { return !p.origin.IsZero() }
 // GetBaseRoundTrip returns the round trip without queues, or 0 before the first sample.
 func (p *Path) GetBaseRoundTrip() time.Duration { return min(p.minRoundTrip, p.previousMin) }
 
-// IsLocal reports whether the receiver is on this side of the modem.
-func (p *Path) IsLocal() bool { return p.HasSample() && p.GetBaseRoundTrip() < maxLocalRoundTrip }
+// IsLocal reports whether the receiver is on this host, so that any delay is due to the CPU.
+func (p *Path) IsLocal() bool {
+	return !p.LeavesHost && p.HasSample() && p.GetBaseRoundTrip() < maxLocalRoundTrip
+}
 
 // GetWindow returns an upper estimate of TCP's congestion window. Further bytes would wait in the kernel.
 func (p *Path) GetWindow(now time.Time) int { return 2 * (initialWindow + int(p.GetRecentBytes(now))) }
 
 // GetRecentBytes returns about the bytes that were delivered in the last base round trip.
 func (p *Path) GetRecentBytes(now time.Time) float64 {
-	return p.recentBytes * math.Exp(-now.Sub(p.sampledAt).Seconds()/max(p.GetBaseRoundTrip(), maxLocalRoundTrip).Seconds())
+	return p.recentBytes * math.Exp(-now.Sub(p.sampledAt).Seconds()/max(p.GetBaseRoundTrip(), minAveragingTime).Seconds())
 }
