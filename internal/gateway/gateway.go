@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/goroutine"
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/gateway/admission"
 	"github.com/selwyn-commons/holdfast/internal/gateway/cache"
 	"github.com/selwyn-commons/holdfast/internal/gateway/fetch"
@@ -141,6 +142,7 @@ func (g *Gateway) Close() {
 func (g *Gateway) RegisterHandlers(mux *link.Mux) {
 	wire.CopyFiles.Handle(mux, g.copier.CopyFiles)
 	wire.GetCopyCapacity.Handle(mux, g.copier.GetCopyCapacity)
+	wire.DropSurplusHolder.Handle(mux, copyproof.Dropper{Route: g.peers.Route}.DropSurplusHolder)
 	wire.GetPeerService.Handle(mux, g.getPeerService)
 	wire.UploadFoundFile.Handle(mux, g.uploadFoundFile)
 	wire.GetPeerReads.Handle(mux, g.health.GetPeerReads)

@@ -68,7 +68,7 @@ func (d *daemon) newMux() *link.Mux {
 		}
 		return &wire.DamagedCopiesResponse{
 			Generations: []byte(d.store.ListDamagedCopies(request.VolumeId)), FencingToken: makeFencingToken(d.bootID, time.Now()),
-			HasRevokedFencingTokens: request.RevokesFencingTokens,
+			HasRevokedFencingTokens: request.RevokesFencingTokens, ContactId: d.contact.getID(),
 		}, nil
 	})
 	wire.Locate.Handle(mux, func(_ context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
@@ -133,8 +133,8 @@ func (d *daemon) admitAppend(volumeID uint64) error {
 }
 
 func (d *daemon) handleAppend(_ context.Context, request *wire.AppendRequest, payload []byte) (*wire.AppendResponse, []byte, error) {
-	if request.BootId != 0 && request.BootId != d.bootID {
-		return nil, nil, link.Errorf(link.CodeAborted, "boot_id is %016x, but the peer has restarted", request.BootId)
+	if request.BootId != 0 && request.BootId != d.bootID && request.BootId != d.contact.getID() {
+		return nil, nil, link.Errorf(link.CodeAborted, "boot_id is %016x, but the peer has restarted or had an outage", request.BootId)
 	}
 	if err := d.admitAppend(request.VolumeId); err != nil {
 		return nil, nil, err

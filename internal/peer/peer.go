@@ -70,6 +70,7 @@ type daemon struct {
 	store                        Store
 	uplink                       atomic.Pointer[link.Uplink]
 	bootID                       uint64
+	contact                      contactPeriod
 	removals                     removalFence
 	sendDelay                    time.Duration
 	dialSocket                   func(ctx context.Context, address string) (net.Conn, error)

@@ -62,6 +62,7 @@ func (s *session) run(ctx context.Context) error {
 		if request.HeartbeatIntervalMs > 0 {
 			d.reconnectSpread.Store(min(max(request.ReconnectSpreadMs, 0), maxReconnectSpread.Milliseconds()) * int64(time.Millisecond))
 		}
+		d.contact.noteHeartbeat(s.getSilenceTimeout())
 		idleTimer.Reset(s.getSilenceTimeout() / 2) // A healthy link then wakes the process only for pings.
 		return d.getHealth(), nil, nil
 	})
@@ -81,6 +82,7 @@ func (s *session) run(ctx context.Context) error {
 	if interval := hello.HeartbeatIntervalMs * int64(time.Millisecond); interval > 0 {
 		s.heartbeatInterval.CompareAndSwap(initialInterval, interval)
 	}
+	d.contact.noteHeartbeat(s.getSilenceTimeout())
 	s.isLinked.Store(true)
 	syncutil.Notify(s.changed)
 	d.logger.Info("linked to gateway", "gateway", s.address)

@@ -57,7 +57,7 @@ func TestSurplusHolderIsSibling(t *testing.T) {
 	population, holders := newOnlinePopulation(highFloorSettings, 8), listRange(0, 8)
 	shareComputer(population, 1, 2, 3)
 	population.UpdatePeer(7, PeerSpec{MeasuredUplinkBytesPerSecond: 1000})
-	if index := population.SelectSurplusHolder(holders, holders); !slices.Contains([]PeerIndex{2, 3}, index) {
+	if index := population.SelectSurplusHolder(holders, holders, noPeer); !slices.Contains([]PeerIndex{2, 3}, index) {
 		t.Errorf("the surplus holder is %d; expected one of the siblings 2 and 3", index)
 	}
 }

@@ -26,7 +26,19 @@ Scripts with that order of faults did not reproduce it in 40 runs of the unfixed
 
 ## Without a restart
 
-A destination that was paused or cut off keeps its boot ID, so it still stores such a write. The slot was reserved, so the file stays within the copy limit.
-`TestWriteThatOutlastsPauseOfDestinationAddsNoCopyAtFloor` is the expected failure.
+A destination that was paused or cut off keeps its boot ID, so it still stored such a write, within the copy limit.
 
-A fencing token on each append would bound the delay to its 20 s, but a transfer from a slow source outlasts that, so the gateway would have to renew it. Staging on active holders needs a second placement for each. Neither was built.
+| Option | Result |
+| --- | --- |
+| A fencing token on each append | It allows 20 s, which is too long for the floor and too short for a slow source. |
+| Staging on active holders | It writes each copy twice, and delays a last copy's first protection until the transfer ends. |
+| An ID that changes with each outage, in the peer's health | The leader's value can be stale, and earlier gateways do not pass its changes on. |
+| **The same ID, fetched before each batch** | Chosen |
+
+A peer draws a new *contact ID* when no gateway's heartbeat has reached it for three intervals, which is when its leaders take it for offline and can no longer fence it.
+Whichever request is read first after a pause notices the gap, so a buffered heartbeat cannot hide it. The ID travels in the field of the boot ID, which the peer still accepts from earlier leaders.
+
+**Cost.** Each batch for an active holder takes one more round trip. That call also finds a destination that has just stopped before any slot counts as written, as in [seed 7](empty-slot-evicts-copy.md#three-groups-come-first).
+Peers of earlier releases have no such ID.
+
+**Tests.** `TestAppendFromBeforeOutageIsRefused` and `TestContactPeriodEndsOnlyWithOutage` cover the peer. `TestWriteThatOutlastsPauseOfDestinationAddsNoCopyAtFloor` covers the leader; its late write now passes the mock peer's check, which it used to bypass.

@@ -1,6 +1,6 @@
 # An excess outlasts 5 s on a coordinator that is short of CPU time
 
-**Found by** a model tester. **Open.**
+**Found by** a model tester. **Fixed for a holder whose copies are all surplus.**
 
 **How it shows.** A coordinator runs for 1 ms in each 0.7 s. Two expired holders return, and their files are over the copy limit for 12 to 20 s.
 
@@ -10,4 +10,6 @@
 A safe eviction needs the return's commit, a read-back, a proof, the eviction's commit, a fencing token and the request, in that order. On real processes each commit takes several turns, and 5 s have only seven.
 Omitting a step would remove a copy without evidence or without a record, so the limit yields.
 
-**Test.** `TestExcessEndsWithinFiveSecondsOnStarvedCoordinator` is expected to fail.
+**Test.** `TestExcessEndsWithinFiveSecondsOnStarvedCoordinator` was expected to fail.
+
+**Later.** A gateway now [drops a surplus holder after one call](../return-of-expired-holders.md), and the test passes. Its peers answer proofs, as real ones do, and its calls to gateways are slow too.

@@ -97,7 +97,11 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 				plan.requests = append(plan.requests, cleanupStep{c.slots.fenceTransfer, holder})
 			}
 		case c.slots.mayHaveReturned(holder, peer.Peer) && (!peer.IsOutdated() || peer.State == policy.StateExpired):
-			plan.requests = append(plan.requests, cleanupStep{c.slots.rejoinHolder, holder})
+			step := cleanupStep{c.slots.rejoinHolder, holder}
+			if peer.IsOnline() && !c.awaitsInventory(volume) {
+				step.run = c.trimmer.dropOrRejoinHolder
+			}
+			plan.requests = append(plan.requests, step)
 		case !peer.IsOnline():
 			if hasTooManyHolders && holder.State == catalog.HolderExpired {
 				plan.requests, hasTooManyHolders = append(plan.requests, cleanupStep{c.slots.forgetHolder, holder}), false
@@ -162,6 +166,14 @@ func (c *cleanupScheduler) startRequest(ctx context.Context, slot *taskSlot, vol
 	})
 }
 
+// awaitsInventory reports whether an active, online holder of volume may have lost copies that are still on record.
+func (c *cleanupScheduler) awaitsInventory(volume *catalog.Volume) bool {
+	return slices.ContainsFunc(volume.Holders, func(holder catalog.Holder) bool {
+		peer := c.index.peers[holder.PeerID]
+		return holder.State != catalog.HolderExpired && peer.IsOnline() && !peer.isReconciled(volume.ID)
+	})
+}
+
 // startTrim starts the evictions that end a volume's excess.
 func (c *cleanupScheduler) startTrim(ctx context.Context, state *volumeState, excess seqset.Set) {
 	volume, work := state.volume, state.work
@@ -172,10 +184,7 @@ func (c *cleanupScheduler) startTrim(ctx context.Context, state *volumeState, ex
 	if work.excessTime.IsZero() {
 		work.excessTime = time.Now()
 	}
-	if time.Since(work.excessTime) < trimInventoryTimeout && slices.ContainsFunc(volume.Holders, func(holder catalog.Holder) bool {
-		peer := c.index.peers[holder.PeerID]
-		return peer.IsOnline() && !peer.isReconciled(volume.ID)
-	}) {
+	if time.Since(work.excessTime) < trimInventoryTimeout && c.awaitsInventory(volume) {
 		return
 	}
 	if work.blockedVersion != 0 && work.blockedVersion != volume.Version {

@@ -1,6 +1,7 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,8 +11,18 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-// minComparedBytes is the size from which an eviction tries to avoid the read-back of the remaining copies.
-const minComparedBytes = wire.PartSize
+// maxReadBackBytes is the size from which an eviction tries to avoid the read-back of the remaining copies.
+const maxReadBackBytes = wire.PartSize
+
+// omitSmallestFiles omits files of less than maxReadBackBytes in all. One call reads hundreds of them, and a comparison takes two for each.
+func omitSmallestFiles(entries []*wire.FileEntry) []*wire.FileEntry {
+	slices.SortStableFunc(entries, func(left, right *wire.FileEntry) int { return cmp.Compare(left.SealedSize, right.SealedSize) })
+	for omittedBytes := int64(0); len(entries) > 0 && omittedBytes+entries[0].SealedSize < maxReadBackBytes; entries = entries[1:] {
+		omittedBytes += entries[0].SealedSize
+	}
+	slices.SortFunc(entries, func(left, right *wire.FileEntry) int { return cmp.Compare(left.Generation, right.Generation) })
+	return entries
+}
 
 // compareCopies reports whether the evictions of a plan were examined before the call. If not, it finds those that lose
 // no information, and so need no read over a volunteer's uplink: the slot is empty, or its copy equals the remaining one.
@@ -25,7 +36,10 @@ func (j *trimJob) compareCopies(ctx context.Context, volume *catalog.Volume, pla
 			continue
 		}
 		entries, _, err := j.readManifest(volume.ID, files, maxVolumeFiles, unlimitedBytes)
-		if err != nil || sumSealedSizes(entries) < minComparedBytes {
+		if err != nil {
+			continue
+		}
+		if entries = omitSmallestFiles(entries); len(entries) == 0 {
 			continue
 		}
 		j.compared[key], wasCompared = j.compared[key].Union(files), false

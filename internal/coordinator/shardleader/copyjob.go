@@ -60,6 +60,8 @@ type copyJob struct {
 	// hasResumableBatch reports that the latest batch has a file whose parts outlast a cancellation.
 	hasResumableBatch atomic.Bool
 
+	// contactID is wire.CopyFilesRequest.DestinationBootId for the next batch.
+	contactID uint64
 	// copied and transferredBytes are the progress so far.
 	copied           seqset.Set
 	transferredBytes int64
@@ -114,8 +116,15 @@ type copier struct {
 func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure error) {
 	var skipped seqset.Set
 	for attempt := 1; ; attempt++ {
-		volume := c.getVolume(job.volumeID)
-		remaining := job.listNeededFiles().Subtract(job.copied).Subtract(skipped).Intersect(volume.Live)
+		listRemainingFiles := func() seqset.Set {
+			return job.listNeededFiles().Subtract(job.copied).Subtract(skipped).Intersect(c.getVolume(job.volumeID).Live)
+		}
+		if !listRemainingFiles().IsEmpty() {
+			if err := c.updateContactID(ctx, job); err != nil {
+				return cmp.Or(ctx.Err(), err)
+			}
+		}
+		volume, remaining := c.getVolume(job.volumeID), listRemainingFiles()
 		if remaining.IsEmpty() {
 			return firstFailure
 		}
@@ -196,7 +205,7 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 		VolumeId: job.volumeID, Files: files, SourcePeerIds: job.sourcePeerIDs, DestinationPeerId: job.destination.PeerID,
 		Placement: job.destination.Placement, Staged: job.destination.State == catalog.HolderStaged, SamplesChunk: job.samplesChunk,
 		IsUrgent: job.urgency.batchUrgency != policy.UrgencyRoutine, IsLastCopy: job.urgency.batchUrgency == policy.UrgencyLastCopy,
-		KeptFreeShare: job.getKeptFreeShare(), DestinationBootId: c.getRequiredBootID(job),
+		KeptFreeShare: job.getKeptFreeShare(), DestinationBootId: job.contactID,
 		IsDeferrable: job.destination.PeerID != 0, MaxBytesPerSecond: job.maxBytesPerSecond, AbandonsSlowDestination: job.abandonsSlowDestination,
 		DelaysActivation: job.destination.State == catalog.HolderStaged && !job.copied.IsEmpty(), LagMs: job.lagMs,
 	})
@@ -243,13 +252,22 @@ func (c *copier) copyBatch(ctx context.Context, job *copyJob, files []*wire.File
 	return nil
 }
 
-// getRequiredBootID returns the process of the destination that may take a job's next batch, or 0 for any. A write that a network
-// holds back can outlast the peer's absence, and its replacement by another copy. A staged file is checked at its activation instead.
-func (c *copier) getRequiredBootID(job *copyJob) uint64 {
-	if job.destination.PeerID == 0 || job.destination.State == catalog.HolderStaged {
-		return 0
+// updateContactID precedes the choice of a batch for an active holder. A write that a pause or a network holds back can outlast
+// the peer's absence, and its replacement by another copy. A staged file is checked at its activation instead.
+func (c *copier) updateContactID(ctx context.Context, job *copyJob) error {
+	peerID := job.destination.PeerID
+	if peerID == 0 || job.destination.State == catalog.HolderStaged {
+		return nil
 	}
-	return c.PeerTable.GetPeer(job.destination.PeerID).BootID
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	response, err := wire.ListDamagedCopies.Call(ctx, c.Network.Route(peerID), &wire.DamagedCopiesRequest{VolumeId: job.volumeID})
+	if err != nil {
+		return fmt.Errorf("get the contact ID of peer %016x: %w", peerID, err)
+	}
+	// A peer of the fifth release only refuses writes from before its restart.
+	job.contactID = cmp.Or(response.ContactId, c.PeerTable.GetPeer(peerID).BootID)
+	return nil
 }
 
 // callCopyFiles sends request to gateway, and records which of the destination's slots it may have filled. isReader is false
@@ -282,36 +300,6 @@ func (j *copyJob) describeProgress() *catalogpb.CopyUpdate {
 	return &catalogpb.CopyUpdate{
 		VolumeId: j.volumeID, PeerId: j.destination.PeerID, Placement: j.destination.Placement, Stored: []byte(j.copied),
 	}
-}
-
-// verifyStoredCopies verifies the copies of a job's one source, so that they can justify a removal. A peer can still read a
-// pack whose file was deleted, and checks that only for a proof.
-func (c *copier) verifyStoredCopies(ctx context.Context, job *copyJob) error {
-	// The first proof spares the read-back of copies that would fail the second. Only a read reports a missing or damaged file.
-	err := c.peerClient.proveStorage(ctx, job, job.files)
-	if code := link.GetCode(err); err != nil && code != link.CodeNotFound && code != link.CodeCorrupt {
-		return err
-	}
-	readErr := c.runCopyJob(ctx, job)
-	if err := c.peerClient.proveStorage(ctx, job, job.copied); err != nil {
-		job.copied = ""
-		return err
-	}
-	return cmp.Or(c.excludeUnlistedCopies(ctx, job), readErr)
-}
-
-// excludeUnlistedCopies follows a proof, which covers one file. If the proof made the source load a pack that had replaced
-// the one that was read, the others may be gone.
-func (c *copier) excludeUnlistedCopies(ctx context.Context, job *copyJob) error {
-	if job.copied.Count() < 2 {
-		return nil
-	}
-	listed, err := c.peerClient.listIntactCopies(ctx, holderKey{job.volumeID, job.sourcePeerIDs[0]})
-	unlisted := job.copied.Subtract(job.predecessors.listStoredFiles(listed)).Intersect(c.getVolume(job.volumeID).Live)
-	if job.copied = job.copied.Subtract(unlisted); err == nil && !unlisted.IsEmpty() {
-		return fmt.Errorf("peer %016x returned %d files of volume %016x that it no longer lists", job.sourcePeerIDs[0], unlisted.Count(), job.volumeID)
-	}
-	return err
 }
 
 // readBackCopies verifies a peer's copies.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
@@ -134,6 +135,16 @@ func (s *slotManager) rejoinHolder(ctx context.Context, volume *catalog.Volume, 
 	}
 	if s.isOutdated(holder.PeerID) {
 		return fmt.Errorf("expired peer %016x must be upgraded to rejoin", holder.PeerID)
+	}
+	// A gateway may have a delayed request to drop copies that are needed by now. Each observation fences that too.
+	var fence sync.WaitGroup
+	defer fence.Wait()
+	if s.getClass(holder).includes(classOnline) {
+		fence.Go(func() {
+			if _, err := copyproof.FenceDrops(ctx, s.Network.Route(holder.PeerID), volume.ID, holder.Placement+1); err != nil {
+				s.Logger.Debug("a rejoining holder was not fenced", "error", err)
+			}
+		})
 	}
 	return ignoreConflict(s.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_REJOIN_ALL_SLOTS))
 }

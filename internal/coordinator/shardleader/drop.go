@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
@@ -117,10 +118,7 @@ func listDroppedFiles(volume *catalog.Volume, holder *catalog.Holder) seqset.Set
 
 // revokeDrop makes a dropping holder's copies count again. First the peer raises its placement, so that it refuses a delayed request.
 func (r *remover) revokeDrop(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
-	callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
-	request := &wire.PlacementRequest{VolumeId: volume.ID, Placement: holder.Placement + 1}
-	if _, err := wire.Activate.Call(callContext, r.Network.Route(holder.PeerID), request); err != nil {
+	if _, err := copyproof.FenceDrops(ctx, r.Network.Route(holder.PeerID), volume.ID, holder.Placement+1); err != nil {
 		return fmt.Errorf("fence the drop of volume %016x on peer %016x: %w: %w", volume.ID, holder.PeerID, errPeerRequestFailed, err)
 	}
 	// The new placement number causes an inventory.

@@ -105,7 +105,7 @@ func (j *trimJob) selectEvictedSlots(table *peertable.Table, slots []fileSlot) (
 		if len(candidates) == 0 {
 			break
 		}
-		worst := selectWorstSlot(table, slots, candidates)
+		worst := j.selectWorstSlot(table, slots, candidates)
 		evicted, slots = append(evicted, worst), filterSlots(slots, func(slot fileSlot) bool { return slot != worst })
 	}
 	// The holder that rejoined last is preferred, so that it replaces another only with copies that it has.
@@ -198,7 +198,7 @@ func countSlotGroups(table *peertable.Table, slots []fileSlot, isIncluded func(f
 }
 
 // selectWorstSlot asks the policy to choose among the candidates of the lowest value.
-func selectWorstSlot(table *peertable.Table, slots, candidates []fileSlot) fileSlot {
+func (j *trimJob) selectWorstSlot(table *peertable.Table, slots, candidates []fileSlot) fileSlot {
 	value := slices.MinFunc(candidates, compareSlotValues).getValue()
 	listIndexes := func(slots []fileSlot, isIncluded func(fileSlot) bool) (indexes []policy.PeerIndex) {
 		for _, slot := range filterSlots(slots, isIncluded) {
@@ -208,7 +208,7 @@ func selectWorstSlot(table *peertable.Table, slots, candidates []fileSlot) fileS
 	}
 	index := table.Population.SelectSurplusHolder(
 		listIndexes(slots, func(slot fileSlot) bool { return slot.getValue() >= value && slot.peer.Index >= 0 }),
-		listIndexes(candidates, func(slot fileSlot) bool { return slot.getValue() == value }))
+		listIndexes(candidates, func(slot fileSlot) bool { return slot.getValue() == value }), table.Find(j.returningPeerID).Index)
 	return candidates[slices.IndexFunc(candidates, func(slot fileSlot) bool { return slot.peer.Index == index })]
 }
 

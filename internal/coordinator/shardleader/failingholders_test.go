@@ -95,7 +95,7 @@ func TestHolderThatCannotProveIsNotReadBack(t *testing.T) {
 		holderID := s.listDiskCopies(file)[0]
 		s.editPeers(func(peer *mockPeer) { peer.blockedMethods = []uint16{wire.Prove.ID} }, holderID)
 		job := &copyJob{volumeID: file.volumeID, files: seqset.Of(file.generation), sourcePeerIDs: []uint64{holderID}}
-		if err := s.leader.Load().copier.verifyStoredCopies(s.t.Context(), job); err == nil || job.transferredBytes > 0 {
+		if _, err := s.leader.Load().copier.observeCopies(s.t.Context(), job); err == nil || job.transferredBytes > 0 {
 			s.t.Errorf("the verification read %d bytes and returned %v; expected 0 bytes and an error", job.transferredBytes, err)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -20,7 +21,7 @@ import (
 
 const (
 	// evidenceLifetime is how long a verification, or the decision of a release, permits a request.
-	evidenceLifetime = 30 * time.Second
+	evidenceLifetime = copyproof.EvidenceLifetime
 	// A holder that keeps failing its requests causes reads of rereadRate bytes per second from the others, and at least
 	// one verification in each maxRereadDelay.
 	rereadRate     = 64 << 10

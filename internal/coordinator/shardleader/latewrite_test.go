@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -99,6 +98,7 @@ func (s *simulation) startRepairToActiveHolder() (*simulatedFile, *wire.CopyFile
 
 func TestRepairToActiveHolderNamesItsBoot(t *testing.T) {
 	runSimulation(t, layout{4, 4, 4, 4}, func(s *simulation) {
+		s.editPeers(func(peer *mockPeer) { peer.lacksContactID = true }, 4)
 		if _, request := s.startRepairToActiveHolder(); request.DestinationBootId != 1 {
 			s.t.Errorf("destination_boot_id is %d; expected 1", request.DestinationBootId)
 		}
@@ -113,13 +113,13 @@ func TestWriteThatOutlastsPauseOfDestinationAddsNoCopyAtFloor(t *testing.T) {
 		s.setOnline(true, 3)
 		time.Sleep(time.Minute)
 		s.requireDiskCopies(file, 1, 2, 3)
-		s.withLock(func() { s.addCopy(s.peers[3], file.volumeID, request.Placement, file.generation) })
+		s.withLock(func() {
+			if s.peers[3].acceptsBootID(request.DestinationBootId) {
+				s.addCopy(s.peers[3], file.volumeID, request.Placement, file.generation)
+			}
+		})
 		s.setOnline(true, 4)
 		time.Sleep(time.Minute)
-		var symptom error
-		if copies := s.listDiskCopies(file); len(copies) > 3 {
-			symptom = fmt.Errorf("peers %v have the file, which was at its floor of 3 for a minute before the write", copies)
-		}
-		testutil.ExpectFailure(s.t, "a repair's delayed write adds a copy at the floor", symptom)
+		s.requireDiskCopies(file, 1, 2, 3)
 	})
 }

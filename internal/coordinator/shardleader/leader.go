@@ -3,6 +3,7 @@
 //
 // A Leader holds only soft state, which the next leader rebuilds from the catalog. Every request to a peer follows a
 // committed command that permits it, so a request from a deposed leader is at worst late, and the peer fences it.
+// For the drop in rejoin.go, that command is the holder's expiry.
 //
 // Request handlers run concurrently. One goroutine owns the maintenance state and starts a task for each piece of
 // I/O. Each part has only the dependencies that parts.go gives it, and none refers back to the Leader.

@@ -3,13 +3,13 @@ package shardleader
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 )
 
@@ -44,7 +44,7 @@ func (s slowSteps) RouteToGateway(peerID uint64) (link.Caller, error) {
 
 // The steps of one volume take turns, so on a starved machine their number decides how long an excess lasts. Volumes do not wait for each other.
 func TestExcessAfterMassReturnEndsInFewSerialSteps(t *testing.T) {
-	const stepDuration, maxStepCount = 200 * time.Millisecond, 20
+	const stepDuration, maxStepCount = 200 * time.Millisecond, 12
 	runSimulation(t, layout{18, 6, 4, 1}, func(s *simulation) {
 		var delay atomic.Int64
 		s.stopLeader()
@@ -60,6 +60,12 @@ func TestExcessAfterMassReturnEndsInFewSerialSteps(t *testing.T) {
 			s.setOnline(false, absent...)
 			time.Sleep(4 * policyDay)
 		}
+		// The returning holders also have deleted files to remove.
+		for _, file := range files[100:200] {
+			s.require(s.deleteFile(file))
+		}
+		files = slices.Delete(files, 100, 200)
+		time.Sleep(time.Second)
 		countExcess := func() (count int) {
 			for _, file := range files {
 				count += max(len(s.listDiskCopies(file))-s.settings.GetCopyLimit(), 0)
@@ -82,29 +88,43 @@ func TestExcessAfterMassReturnEndsInFewSerialSteps(t *testing.T) {
 	})
 }
 
-// A coordinator that is short of CPU time needs 0.7 s for each call and commit.
+// returnHolderOnStarvedCoordinator needs 0.7 s for each call and commit, and returns an error if the excess lasts over 5 s.
+// With needsRejoin, the returning holder has a file that no other has.
+func (s *simulation) returnHolderOnStarvedCoordinator(needsRejoin bool) error {
+	const stepTime, timeout = 700 * time.Millisecond, 5 * time.Second
+	files := s.uploadFiles(2, smallFileSize)
+	returningID := s.listDiskCopies(files[0])[0]
+	s.setOnline(false, returningID)
+	time.Sleep(4 * policyDay)
+	if needsRejoin {
+		s.loseFile(true, files[1], s.listReadableCopies(files[1])...)
+	}
+	s.editPeers(func(peer *mockPeer) { peer.answersProofs = true }, 1, 2, 3, 4)
+	var delay atomic.Int64
+	delay.Store(int64(stepTime))
+	s.configureTerm = func(_ context.Context, config *Config) {
+		slow := slowSteps{config.Group, config.Network, &delay}
+		config.Group, config.Network = slow, slow
+	}
+	s.stopLeader()
+	s.startLeader()
+	time.Sleep(time.Minute)
+	s.requireDiskCopies(files[0], 1, 2, 3, 4)
+	start := time.Now()
+	s.setOnline(true, returningID)
+	s.waitForCondition("the excess ends", time.Minute, func() bool { return len(s.listDiskCopies(files[0])) == 3 })
+	if duration := time.Since(start); duration > timeout {
+		return fmt.Errorf("the excess lasted %v; expected at most %v", duration, timeout)
+	}
+	return nil
+}
+
 func TestExcessEndsWithinFiveSecondsOnStarvedCoordinator(t *testing.T) {
+	runSimulation(t, layout{4, 4, 3, 0}, func(s *simulation) { s.require(s.returnHolderOnStarvedCoordinator(false)) })
+}
+
+func TestExcessOfRejoinedHolderEndsWithinFiveSecondsOnStarvedCoordinator(t *testing.T) {
 	runSimulation(t, layout{4, 4, 3, 0}, func(s *simulation) {
-		const stepTime, timeout = 700 * time.Millisecond, 5 * time.Second
-		files := s.uploadFiles(2, smallFileSize)
-		returningID := s.listDiskCopies(files[0])[0]
-		s.setOnline(false, returningID)
-		time.Sleep(4 * policyDay)
-		s.configureTerm = func(_ context.Context, config *Config) {
-			config.Group = interceptingGroup{config.Group, func(*catalogpb.ShardCommand) { time.Sleep(stepTime) }}
-			config.Network = interceptingNetwork{config.Network, func(uint64, link.Request) error { time.Sleep(stepTime); return nil }}
-		}
-		s.stopLeader()
-		s.startLeader()
-		time.Sleep(time.Minute)
-		s.requireDiskCopies(files[0], 1, 2, 3, 4)
-		start := time.Now()
-		s.setOnline(true, returningID)
-		s.waitForCondition("the excess ends", time.Minute, func() bool { return len(s.listDiskCopies(files[0])) == 3 })
-		var symptom error
-		if duration := time.Since(start); duration > timeout {
-			symptom = fmt.Errorf("the excess lasted %v; expected at most %v", duration, timeout)
-		}
-		testutil.ExpectFailure(s.t, "an excess outlasts 5 s on a coordinator that is short of CPU time", symptom)
+		testutil.ExpectFailure(s.t, "an excess outlasts 5 s on a coordinator that is short of CPU time", s.returnHolderOnStarvedCoordinator(true))
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/cluster/presence"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/changeset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
@@ -24,6 +25,8 @@ import (
 
 // mockBatchTime is the real time for which the mock gateway works on one batch.
 const mockBatchTime = 120 * time.Millisecond
+
+const mockBootID = 1
 
 type generationKey struct{ volumeID, generation uint64 }
 
@@ -120,8 +123,8 @@ type mockPeer struct {
 	// isFull refuses writes for lack of space. The peer reports that it accepts unless isNotAccepting is set.
 	isFull, isNotAccepting bool
 	// maxRemovedFiles, if not 0, refuses a removal request with more entries, for lack of space.
-	maxRemovedFiles    int
-	lacksFencingTokens bool
+	maxRemovedFiles                    int
+	lacksFencingTokens, lacksContactID bool
 	// ignoresRevocations is the behaviour of the third and fourth releases.
 	ignoresRevocations bool
 	// hasUnlinkedPacks makes the peer read from deleted files, which only a proof notices.
@@ -163,6 +166,19 @@ func (p *mockPeer) listGenerations(volumeID uint64) seqset.Set {
 		return p.claims[volumeID]
 	}
 	return p.getPack(volumeID).files.Subtract(p.getPack(volumeID).marked).Union(p.claims[volumeID])
+}
+
+// getContactID changes with each outage, and is 0 for a peer of an earlier release.
+func (p *mockPeer) getContactID() uint64 {
+	if p.lacksContactID {
+		return 0
+	}
+	return mockBootID + 1 + p.connectionID
+}
+
+// acceptsBootID is the peer's check of wire.AppendRequest.BootId.
+func (p *mockPeer) acceptsBootID(bootID uint64) bool {
+	return bootID == 0 || bootID == mockBootID || bootID == p.getContactID()
 }
 
 func (p *mockPeer) getReportedUplink() int64 {
@@ -398,7 +414,7 @@ func (n *mockNetwork) GetPeer(peerID uint64) (presence.State, *wire.PeerPresence
 		return presence.Unknown, nil
 	case peer.isOnline:
 		return presence.Online, &wire.PeerPresence{
-			PeerId: peerID, Online: true, BootId: 1, ConnectionId: peer.connectionID, Spec: peer.spec,
+			PeerId: peerID, Online: true, BootId: mockBootID, ConnectionId: peer.connectionID, Spec: peer.spec,
 			Health: &wire.PeerHealth{
 				Serving: true, Accepting: peer.onReleasePoll == nil && !peer.isNotAccepting, Releasing: peer.onReleasePoll != nil,
 				InventoryVersion: peer.inventoryVersion, MeasuredUplinkBytesPerSecond: peer.getReportedUplink(),
@@ -534,6 +550,7 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 				return &wire.DamagedCopiesResponse{}, nil
 			}
 			response := &wire.DamagedCopiesResponse{Generations: []byte(peer.listDamaged(request.VolumeId)), FencingToken: time.Now().UnixMilli()}
+			response.ContactId = peer.getContactID()
 			if request.RevokesFencingTokens && !peer.ignoresRevocations {
 				peer.getPack(request.VolumeId).lastRevokedToken, response.HasRevokedFencingTokens = response.FencingToken, true
 			}
@@ -553,6 +570,12 @@ func (n *mockNetwork) newPeerMux(peer *mockPeer) *link.Mux {
 		isBad = isBad && request.Offset < badOffset+crypt.SealedChunkSize && badOffset < request.Offset+request.Length
 		if isBad && peer.checksChunks {
 			return nil, link.Errorf(link.CodeCorrupt, "chunk %d is damaged", index)
+		}
+		// A proof of a whole file reads it.
+		if request.Length > 1 && request.Length == request.File.SealedSize && !isBad {
+			if isRead, _ := n.readCopy(peer.id, request.VolumeId, generation); !isRead {
+				return nil, link.Errorf(link.CodeInternal, "generation %d was not read", generation)
+			}
 		}
 		return &wire.ProveResponse{Digest: wire.ComputeProof(request.Nonce, fmt.Append(nil, generation, request.Offset, isBad))}, nil
 	})
@@ -650,6 +673,7 @@ func (n *mockNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 	}
 	mux := link.NewMux()
 	wire.CopyFiles.Handle(mux, n.copyToDestinations)
+	wire.DropSurplusHolder.Handle(mux, copyproof.Dropper{Route: n.Route}.DropSurplusHolder)
 	return mux, nil
 }
 
@@ -722,7 +746,8 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 			n.verifiedBytes += min(file.SealedSize, crypt.SealedChunkSize)
 		case isRead && destinationID == 0:
 			n.verifiedBytes += file.SealedSize
-		case isRead && n.appendFile(destinationID, request.VolumeId, request.Placement, file.Generation, request.Staged):
+		case isRead && n.peers[destinationID-1].acceptsBootID(request.DestinationBootId) &&
+			n.appendFile(destinationID, request.VolumeId, request.Placement, file.Generation, request.Staged):
 			n.copiedBytes += file.SealedSize
 		default:
 			response.Failure, response.ResumableBytes = "a source or the destination failed", n.resumableBytes

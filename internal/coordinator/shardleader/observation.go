@@ -1,16 +1,16 @@
 package shardleader
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -18,7 +18,7 @@ import (
 )
 
 // probeWindow is the number of concurrent small requests to one peer.
-const probeWindow = 32
+const probeWindow = copyproof.Window
 
 // observation is the result of one check of a holder's copies. A file in neither set has an unknown verdict, as after a timeout.
 // Only beginObservation sets the connection, and nothing changes the time of a finished observation.
@@ -30,9 +30,23 @@ type observation struct {
 	predecessors    predecessors
 }
 
-// beginObservation precedes the first request of a check.
+// beginObservation precedes the first request of a check, and excludeUnlistedCopies is its last.
 func (a *shardAccess) beginObservation(peerID uint64) observation {
 	return observation{peerID: peerID, connectionID: a.PeerTable.GetPeer(peerID).ConnectionID, time: time.Now()}
+}
+
+// excludeUnlistedCopies keeps those of result's intact copies that its peer still lists after a fence. The holder may have
+// been expired, with a drop in flight that relies on the very copies whose removal result is to justify.
+func (c *peerClient) excludeUnlistedCopies(ctx context.Context, volumeID uint64, result *observation) error {
+	if result.intact.IsEmpty() {
+		return nil
+	}
+	listed, err := c.listFencedCopies(ctx, holderKey{volumeID, result.peerID})
+	unlisted := result.intact.Subtract(result.predecessors.listStoredFiles(listed)).Intersect(c.getVolume(volumeID).Live)
+	if result.intact = result.intact.Subtract(unlisted); err == nil && !unlisted.IsEmpty() {
+		err = fmt.Errorf("peer %016x passed a check of %d files of volume %016x that it no longer lists", result.peerID, unlisted.Count(), volumeID)
+	}
+	return err
 }
 
 func (o observation) isExpired(maxAge time.Duration) bool { return syncutil.GetAge(o.time) > maxAge }
@@ -62,42 +76,25 @@ func listIntactFiles(observations []observation) (files seqset.Set) {
 	return files
 }
 
-// observeCopies reads the files of a job back from its one source.
+// observeCopies reads the files of a job back from its one source, so that they can justify a removal. A peer can still read
+// a pack whose file was deleted, and checks that only for a proof.
 func (c *copier) observeCopies(ctx context.Context, job *copyJob) (observation, error) {
 	result := c.beginObservation(job.sourcePeerIDs[0])
-	err := c.verifyStoredCopies(ctx, job)
-	result.intact, result.damaged, result.predecessors = job.copied, job.damaged, job.predecessors
-	return result, err
-}
-
-// proveParts passes a request for each part of entries to prove, and returns the files of which all parts passed, and the time
-// of the last request. A pass ends at a gap of evidenceLifetime, so it lasts only as long as the peers' disks need.
-func (c *peerClient) proveParts(ctx context.Context, volumeID uint64, entries []*wire.FileEntry, prove func(context.Context, *wire.ProveRequest) error) (seqset.Set, time.Time) {
-	var parts errgroup.Group
-	parts.SetLimit(probeWindow)
-	nonce, provenBytes, lastTime := c.drawProofNonce(), make([]atomic.Int64, len(entries)), time.Now()
-	for index, file := range entries {
-		for offset := int64(0); offset < file.SealedSize && ctx.Err() == nil && syncutil.GetAge(lastTime) <= evidenceLifetime; offset += wire.PartSize {
-			request := &wire.ProveRequest{VolumeId: volumeID, File: file, Offset: offset, Length: min(wire.PartSize, file.SealedSize-offset), Nonce: nonce}
-			lastTime = time.Now()
-			parts.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-				defer cancel()
-				if prove(ctx, request) == nil {
-					provenBytes[index].Add(request.Length)
-				}
-				return nil
-			})
-		}
+	// The first proof spares the read-back of copies that would fail the second. Only a read reports a missing or damaged file.
+	err := c.peerClient.proveStorage(ctx, job, job.files)
+	if code := link.GetCode(err); err != nil && code != link.CodeNotFound && code != link.CodeCorrupt {
+		return result, err
 	}
-	_ = parts.Wait() // provenBytes has the results.
-	var proven []uint64
-	for index, file := range entries {
-		if provenBytes[index].Load() == file.SealedSize {
-			proven = append(proven, file.Generation)
-		}
+	readErr := c.runCopyJob(ctx, job)
+	result.damaged, result.predecessors = job.damaged, job.predecessors
+	// The listing follows the proof, which covers one file, and may make the source load a pack that has replaced the one that was read.
+	if err = c.peerClient.proveStorage(ctx, job, job.copied); err == nil {
+		result.intact = job.copied
+		err = c.peerClient.excludeUnlistedCopies(ctx, job.volumeID, &result)
+		job.hasPeerFailed = job.hasPeerFailed || isPeerFailure(err)
 	}
-	return seqset.Of(proven...), lastTime
+	job.copied = result.intact
+	return result, cmp.Or(err, readErr)
 }
 
 // proveChecksums has a peer verify the checksums of the chunks in the range of request. A proof verifies each chunk that it
@@ -135,12 +132,13 @@ func (c *peerClient) renewObservations(ctx context.Context, volumeID uint64, ear
 		renewal.predecessors = result.predecessors
 		renewed = append(renewed, renewal)
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	passContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
 	// failures is keyed by peer ID. A peer that fails without a verdict gets no further request.
 	failures := map[uint64]error{}
-	proven, lastTime := c.proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
+	pass := copyproof.Pass{VolumeID: volumeID, Files: entries, Nonce: c.drawProofNonce()}
+	proven, lastTime := pass.ProveParts(passContext, func(ctx context.Context, request *wire.ProveRequest) error {
 		generation := request.File.Generation
 		result := &renewed[slices.IndexFunc(earlier, func(result observation) bool { return result.intact.Contains(generation) })]
 		request.File = result.predecessors.getStoredEntry(request.File)
@@ -163,6 +161,9 @@ func (c *peerClient) renewObservations(ctx context.Context, volumeID uint64, ear
 	})
 	for index := range renewed {
 		renewed[index].time, renewed[index].intact = lastTime, earlier[index].intact.Intersect(proven)
+		if err := c.excludeUnlistedCopies(ctx, volumeID, &renewed[index]); err != nil {
+			c.Logger.Debug("proven copies were not listed", "error", err)
+		}
 	}
 	return renewed, sumSealedSizes(entries)
 }

@@ -1,16 +1,14 @@
 package shardleader
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -132,53 +130,22 @@ func (c *peerClient) visitRequestedPages(ctx context.Context, peerID uint64, req
 // observeIdenticalCopies finds those of entries for each part of which the two peers of key give the same proof under a fresh
 // nonce. The remaining peer's copy is then no worse than the other. It stops at the first part that differs or fails.
 func (c *peerClient) observeIdenticalCopies(ctx context.Context, volumeID uint64, key evictionKey, entries []*wire.FileEntry) observation {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	result := c.beginObservation(key.remainingPeerID)
-	result.intact, result.time = c.proveParts(ctx, volumeID, entries, func(ctx context.Context, request *wire.ProveRequest) error {
-		err := c.compareProofs(ctx, key, request)
-		if err != nil {
-			cancel(err)
-		}
-		return err
-	})
-	if err := context.Cause(ctx); err != nil {
+	result, pass := c.beginObservation(key.remainingPeerID), copyproof.Pass{VolumeID: volumeID, Files: entries, Nonce: c.drawProofNonce()}
+	var err error
+	result.intact, result.time, err = pass.CompareCopies(ctx, c.Network.Route(key.peerID), c.Network.Route(key.remainingPeerID))
+	if err = errors.Join(err, c.excludeUnlistedCopies(ctx, volumeID, &result)); err != nil {
 		c.Logger.Debug("two copies were not shown to be equal", "error", err)
 	}
 	return result
 }
 
-func (c *peerClient) compareProofs(ctx context.Context, key evictionKey, request *wire.ProveRequest) error {
-	var calls errgroup.Group
-	var digests [2][]byte
-	for index, peerID := range [...]uint64{key.peerID, key.remainingPeerID} {
-		calls.Go(func() error {
-			response, err := wire.Prove.Call(ctx, c.Network.Route(peerID), request)
-			digests[index] = response.GetDigest()
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return err
-	}
-	if len(digests[0]) == 0 || !bytes.Equal(digests[0], digests[1]) {
-		return fmt.Errorf("peers %016x and %016x differ at offset %d of generation %d", key.peerID, key.remainingPeerID, request.Offset, request.File.Generation)
-	}
-	return nil
-}
-
-// fetchFencingToken fails for an outdated peer, whatever the peer table says, so no request can wait there and then remove a last copy.
+// fetchFencingToken fails for an outdated peer, whatever the peer table says.
 func (c *peerClient) fetchFencingToken(ctx context.Context, key holderKey) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
-	defer cancel()
-	response, err := wire.ListDamagedCopies.Call(ctx, c.Network.Route(key.peerID), &wire.DamagedCopiesRequest{VolumeId: key.volumeID})
-	if err == nil && response.FencingToken == 0 {
-		err = errors.New("the peer is outdated")
-	}
+	token, err := copyproof.FetchFencingToken(ctx, c.Network.Route(key.peerID), key.volumeID)
 	if err != nil {
 		return 0, fmt.Errorf("get a fencing token from peer %016x: %w: %w", key.peerID, errPeerRequestFailed, err)
 	}
-	return response.GetFencingToken(), nil
+	return token, nil
 }
 
 // fetchDeadRemovalToken returns the fencing token for a removal of dead generations, or 0 for a peer that issues none.
@@ -207,6 +174,20 @@ func (c *peerClient) listCopiesAfterRevocation(ctx context.Context, key holderKe
 		return "", fmt.Errorf("revoke the fencing tokens of peer %016x: %w", key.peerID, err)
 	}
 	return c.listIntactCopies(ctx, key)
+}
+
+// listFencedCopies returns the intact copies of the holder key, which no drop of an earlier placement can remove.
+func (c *peerClient) listFencedCopies(ctx context.Context, key holderKey) (seqset.Set, error) {
+	holder := c.getVolume(key.volumeID).FindPeer(key.peerID)
+	if holder == nil || !holder.IsWritable() {
+		return "", fmt.Errorf("peer %016x is no active holder of volume %016x", key.peerID, key.volumeID)
+	}
+	listed, err := copyproof.FenceDrops(ctx, c.Network.Route(key.peerID), key.volumeID, holder.Placement)
+	// A lost history has dropped a higher placement, which fences the earlier ones too.
+	if link.GetCode(err) == link.CodeFenced {
+		return c.listIntactCopies(ctx, key)
+	}
+	return listed, err
 }
 
 // listStoredFiles asks a holder for the generations of which it has bytes. It fails while the peer cannot read the
@@ -272,12 +253,16 @@ func (c *peerClient) proveStorage(ctx context.Context, job *copyJob, generations
 		case err == nil:
 			return nil
 		case len(files) == 0 || !generation.Intersect(c.getVolume(job.volumeID).Live).IsEmpty():
-			// A route fails with other codes.
-			code := link.GetCode(err)
-			job.hasPeerFailed = job.hasPeerFailed || len(files) > 0 && (code == link.CodeNotFound || code == link.CodeCorrupt || code == link.CodeInternal)
+			job.hasPeerFailed = job.hasPeerFailed || len(files) > 0 && isPeerFailure(err)
 			return fmt.Errorf("peer %016x did not prove that it still stores volume %016x: %w", job.sourcePeerIDs[0], job.volumeID, err)
 		}
 	}
+}
+
+// isPeerFailure reports whether err is from a peer's disk. A route fails with other codes.
+func isPeerFailure(err error) bool {
+	code := link.GetCode(err)
+	return code == link.CodeNotFound || code == link.CodeCorrupt || code == link.CodeInternal
 }
 
 // subtractAbsentFiles returns files without those for which a read from the holder key finds no bytes, so that a false

@@ -105,7 +105,12 @@ func simulateFaults(t *testing.T, seed uint64, run func(*faultRun)) {
 		for _, index := range random.Perm(cluster.peerCount)[:cluster.peerCount/3] {
 			r.faultyPeerIDs = append(r.faultyPeerIDs, uint64(index+1))
 		}
-		s.withLock(func() { s.observer, s.onCopy = r.oracle, nil })
+		s.withLock(func() {
+			s.observer, s.onCopy = r.oracle, nil
+			for _, peer := range s.peers {
+				peer.answersProofs = seed%2 == 1
+			}
+		})
 		s.configureTerm = func(term context.Context, config *Config) {
 			config.Seed = sha256.Sum256(fmt.Append(nil, seed, s.termCount))
 			if r.plantBug != nil {

@@ -21,6 +21,8 @@ const (
 	// One of messageFaultPeriod calls to a peer loses its response, and one arrives up to maxCallDelay after it failed.
 	messageFaultPeriod = 40
 	maxCallDelay       = 5 * time.Second
+	// A gateway serves one of lateDropPeriod requests to drop a surplus holder after its failure.
+	lateDropPeriod = 3
 )
 
 // drawNumber depends on the seed, the time and the labels, and so not on the order in which goroutines call it.
@@ -128,10 +130,22 @@ func (n lossyNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 	if err != nil {
 		return nil, err
 	}
+	gateway = serveSurplusDrops(gateway, n.Route)
 	return callerFunc(func(ctx context.Context, request link.Request) (link.Response, error) {
-		latency := n.run.drawLatency(string(request.Header))
+		latency, fault := n.run.drawLatency(string(request.Header)), n.run.drawNumber("fault", string(request.Header))
 		time.Sleep(latency)
 		defer time.Sleep(latency)
+		if request.Method == wire.DropSurplusHolder.ID {
+			n.run.withLock(func() { n.run.oracle.counts["requests to drop a surplus holder"]++ })
+			if !n.run.isQuiet.Load() && fault%lateDropPeriod == 0 {
+				request.Header = append([]byte(nil), request.Header...)
+				n.run.clients.Go(func() {
+					time.Sleep(time.Duration(fault % uint64(maxCallDelay)))
+					_, _ = gateway.Call(context.WithoutCancel(ctx), request)
+				})
+				return link.Response{}, link.Errorf(link.CodeUnavailable, "the gateway of peer %d is paused", peerID)
+			}
+		}
 		return gateway.Call(ctx, request)
 	}), nil
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/consensus"
@@ -38,12 +40,13 @@ func (r *remover) dropOneEmptyHolder(ctx context.Context, volume *catalog.Volume
 	return err
 }
 
-// sendRemovals asks a holder to remove its evicted copies and its dead generations. Neither order waits for the other's success.
+// sendRemovals asks a holder to remove its evicted copies and its dead generations. Neither waits for the other.
 // kept is the dead generations whose bytes a live file needs, or whose removal is postponed.
 func (r *remover) sendRemovals(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (kept seqset.Set, err error) {
-	evicted := holder.Unremoved.Intersect(volume.ListFiles())
-	kept, deadErr := r.removeDeadGenerations(ctx, volume, holder, holder.Unremoved.Subtract(evicted))
-	return kept, errors.Join(deadErr, r.removeEvictedCopies(ctx, volume, holder, evicted))
+	var evictions errgroup.Group
+	evictions.Go(func() error { return r.removeEvictedCopies(ctx, volume, holder) })
+	kept, err = r.removeDeadGenerations(ctx, volume, holder, holder.Unremoved.Subtract(volume.ListFiles()))
+	return kept, errors.Join(err, evictions.Wait())
 }
 
 // removeFiles is sendRemovals for a caller that needs the evicted slots, or the tombstones of deleted files.
@@ -68,10 +71,10 @@ func (r *remover) removeFilesInBackground(ctx context.Context, volume *catalog.V
 	return newNeededBytesError(makeHolderKey(volume, holder), kept)
 }
 
-// removeEvictedCopies sends requests for those of the evicted files that pass the guard, which decides each request by itself.
+// removeEvictedCopies sends requests for those of a holder's evicted files that pass the guard, which decides each request by itself.
 // The others keep their slots, and are a source for a reconstruction.
-func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder, evicted seqset.Set) error {
-	key := makeHolderKey(volume, holder)
+func (r *remover) removeEvictedCopies(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	key, evicted := makeHolderKey(volume, holder), holder.Unremoved.Intersect(volume.ListFiles())
 	var needed seqset.Set
 	for generations := range slices.Chunk(slices.Collect(evicted.All()), maxRemovalFiles) {
 		batch := seqset.Of(generations...)

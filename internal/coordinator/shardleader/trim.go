@@ -9,19 +9,21 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
+	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
-	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 const (
 	// maxTrimSteps bounds one attempt to trim a volume that keeps changing.
 	maxTrimSteps = 64
-	// removalProbeTimeout bounds an empty removal request, which a peer answers without using its disk.
-	removalProbeTimeout = 2 * time.Second
+	// probeLifetime lets one probe serve the verification, the commit and the request of an eviction, unless those are slow.
+	probeLifetime = 3 * time.Second
 )
 
 // errNoSurplusCopy means that an excess stays until the volume or one of its peers changes.
@@ -53,7 +55,13 @@ type trimJob struct {
 	obstructingSlots map[uint64]seqset.Set
 	// isForRelease evicts only copies whose churn group has another, to make room for the replacement of a leaving holder's.
 	isForRelease bool
+	// returningPeerID, unless it is 0, loses its slots in preference to holders of the same value.
+	returningPeerID uint64
 
+	// probeTimes maps a peer ID to the time.Time of its last answer to a probe.
+	probeTimes sync.Map
+	// failureMutex guards the next two fields among the concurrent requests of one step.
+	failureMutex sync.Mutex
 	// unresponsivePeerIDs failed a request of this job.
 	unresponsivePeerIDs []uint64
 	// keepingPeerIDs are those of them whose request only the guard has refused. They can still lose the slots of other files.
@@ -132,33 +140,63 @@ func (j *trimJob) run(ctx context.Context) error {
 }
 
 func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess seqset.Set) error {
-	listRetainedSlots := volume.MakeRetainedSlotLister(j.unresponsivePeerIDs)
-	for index := range volume.Holders {
-		holder := &volume.Holders[index]
-		switch slots := volume.ListSlots(holder).Intersect(excess); {
-		case slots.IsEmpty():
-		case holder.State == catalog.HolderStaged && !j.isForRepair && !j.isForRelease:
-			err := j.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE)
-			if err == nil {
-				j.background.Go(func() { j.slots.discardStagedFiles(ctx, holder.PeerID, makePlacementRequest(volume, holder)) })
-			}
-			return err
-		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
-			return j.finishRemoval(ctx, volume, holder)
-		}
+	if hasPendingSlots, err := j.freePendingSlots(ctx, volume, excess); hasPendingSlots {
+		return err
 	}
 	if err := j.updateSupersededFiles(volume, excess); err != nil {
 		return err
 	}
 	var plan evictionPlan
 	j.PeerTable.Read(func(table *peertable.Table) { plan = j.planEvictions(table, volume, excess) })
-	switch {
-	case len(plan) == 0:
+	if len(plan) == 0 {
 		return errNoSurplusCopy
-	case !j.probeHolders(ctx, volume, plan) || !j.compareCopies(ctx, volume, plan) || !j.verifyCopies(ctx, volume, plan):
+	}
+	if !j.checkPlan(ctx, volume, plan) {
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
+}
+
+// checkPlan reports whether a plan's probes and verifications had all passed before the call. If not, it does the next ones.
+func (j *trimJob) checkPlan(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
+	probedIDs := j.listProbedHolders(volume, plan)
+	// A read of a suspect copy from an unresponsive peer has a longer timeout than a probe.
+	if j.isForUpload {
+		return j.probeHolders(ctx, probedIDs) && j.compareCopies(ctx, volume, plan) && j.verifyCopies(ctx, volume, plan)
+	}
+	var haveAllAnswered bool
+	var probes sync.WaitGroup
+	probes.Go(func() { haveAllAnswered = j.probeHolders(ctx, probedIDs) })
+	wasVerified := j.compareCopies(ctx, volume, plan) && j.verifyCopies(ctx, volume, plan)
+	probes.Wait()
+	return haveAllAnswered && wasVerified
+}
+
+// freePendingSlots reports whether excess has slots that need no further decision, and frees those of all holders at once.
+func (j *trimJob) freePendingSlots(ctx context.Context, volume *catalog.Volume, excess seqset.Set) (hasPendingSlots bool, _ error) {
+	var holders errgroup.Group
+	listRetainedSlots := volume.MakeRetainedSlotLister(slices.Clone(j.unresponsivePeerIDs))
+	for index := range volume.Holders {
+		holder := &volume.Holders[index]
+		switch slots := volume.ListSlots(holder).Intersect(excess); {
+		case slots.IsEmpty():
+		case holder.State == catalog.HolderStaged && !j.isForRepair && !j.isForRelease:
+			hasPendingSlots = true
+			holders.Go(func() error { return ignoreConflict(j.fenceStagedHolder(ctx, volume, holder)) })
+		case !slots.Subtract(listRetainedSlots(holder)).IsEmpty():
+			hasPendingSlots = true
+			holders.Go(func() error { return ignoreConflict(j.finishRemoval(ctx, volume, holder)) })
+		}
+	}
+	return hasPendingSlots, holders.Wait()
+}
+
+func (j *trimJob) fenceStagedHolder(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) error {
+	err := j.changeHolder(ctx, volume, holder.Placement, catalogpb.ChangeHolder_CHANGE_FENCE)
+	if err == nil {
+		j.background.Go(func() { j.slots.discardStagedFiles(ctx, holder.PeerID, makePlacementRequest(volume, holder)) })
+	}
+	return err
 }
 
 // updateSupersededFiles finds the online holders that have one of excess under an earlier generation.
@@ -180,7 +218,7 @@ func (j *trimJob) updateSupersededFiles(volume *catalog.Volume, excess seqset.Se
 
 // finishRemoval sends the request that frees a holder's slots.
 func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, holder *catalog.Holder) (err error) {
-	sendRequest := j.remover.removeFiles
+	sendRequest := j.remover.removeEvictedCopies
 	if holder.Dropping {
 		sendRequest = j.remover.finishDrop
 	}
@@ -189,15 +227,18 @@ func (j *trimJob) finishRemoval(ctx context.Context, volume *catalog.Volume, hol
 			return err
 		}
 	}
-	if j.markUnresponsive(holder.PeerID); errors.Is(err, errBytesNeeded) {
-		j.keepingPeerIDs = append(j.keepingPeerIDs, holder.PeerID)
-	}
+	j.markUnresponsive(holder.PeerID, errors.Is(err, errBytesNeeded))
 	return ctx.Err()
 }
 
-func (j *trimJob) markUnresponsive(peerID uint64) {
+// markUnresponsive is safe for concurrent use. isKeeping reports that only the guard has refused the peer's request.
+func (j *trimJob) markUnresponsive(peerID uint64, isKeeping bool) {
+	j.failureMutex.Lock()
+	defer j.failureMutex.Unlock()
 	j.forgetFailure(peerID)
-	j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, peerID)
+	if j.unresponsivePeerIDs = append(j.unresponsivePeerIDs, peerID); isKeeping {
+		j.keepingPeerIDs = append(j.keepingPeerIDs, peerID)
+	}
 }
 
 func (j *trimJob) forgetFailure(peerID uint64) {
@@ -205,12 +246,16 @@ func (j *trimJob) forgetFailure(peerID uint64) {
 	j.unresponsivePeerIDs, j.keepingPeerIDs = slices.DeleteFunc(j.unresponsivePeerIDs, isPeer), slices.DeleteFunc(j.keepingPeerIDs, isPeer)
 }
 
-// probeRemoval reports whether a peer answers a removal request.
+// probeRemoval reports whether a peer has answered a removal request within probeLifetime. It is safe for concurrent use.
 func (j *trimJob) probeRemoval(ctx context.Context, peerID uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, removalProbeTimeout)
-	defer cancel()
-	_, err := wire.Remove.Call(ctx, j.Network.Route(peerID), &wire.RemoveRequest{VolumeId: j.volumeID})
-	return err == nil
+	if answerTime, isKnown := j.probeTimes.Load(peerID); isKnown && time.Since(answerTime.(time.Time)) < probeLifetime {
+		return true
+	}
+	if copyproof.ProbeRemoval(ctx, j.Network.Route(peerID), j.volumeID) != nil {
+		return false
+	}
+	j.probeTimes.Store(peerID, time.Now())
+	return true
 }
 
 // listSuspectCopies returns, by peer ID, the copies on holders that failed the upload, of the files that lose a copy in plan.
@@ -233,30 +278,29 @@ func (j *trimJob) listSuspectCopies(volume *catalog.Volume, plan evictionPlan) m
 	return copies
 }
 
-// probeHolders reports whether all holders that lose copies or have suspect ones answer. An eviction that is not confirmed
-// costs a copy and frees no slot, and a read from an unresponsive peer has a longer timeout than a probe.
-func (j *trimJob) probeHolders(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
-	isProbed, haveAllAnswered := map[uint64]bool{}, true
+// listProbedHolders returns the peers that lose copies in plan, or have suspect ones.
+func (j *trimJob) listProbedHolders(volume *catalog.Volume, plan evictionPlan) []uint64 {
+	peerIDs := slices.Collect(maps.Keys(j.listSuspectCopies(volume, plan)))
 	for key := range plan {
-		isProbed[key.peerID] = true
+		peerIDs = append(peerIDs, key.peerID)
 	}
-	for peerID := range j.listSuspectCopies(volume, plan) {
-		isProbed[peerID] = true
-	}
-	var probes sync.WaitGroup
-	var mutex sync.Mutex
-	for peerID := range isProbed {
-		probes.Go(func() {
-			if !j.probeRemoval(ctx, peerID) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				j.markUnresponsive(peerID)
-				haveAllAnswered = false
+	slices.Sort(peerIDs)
+	return slices.Compact(peerIDs)
+}
+
+// probeHolders reports whether all of peerIDs answer. An eviction that is not confirmed costs a copy and frees no slot.
+func (j *trimJob) probeHolders(ctx context.Context, peerIDs []uint64) bool {
+	var probes errgroup.Group
+	for _, peerID := range peerIDs {
+		probes.Go(func() error {
+			if j.probeRemoval(ctx, peerID) {
+				return nil
 			}
+			j.markUnresponsive(peerID, false)
+			return errPeerRequestFailed
 		})
 	}
-	probes.Wait()
-	return haveAllAnswered
+	return probes.Wait() == nil
 }
 
 // verifyCopies reports whether the copies on which a plan relies were read back before the call. If not, it reads them.
@@ -313,7 +357,7 @@ func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, p
 		// Without a remaining copy, the holder is asked first, so that a wrong record cannot destroy data.
 		if key.remainingPeerID == 0 && !files.Intersect(volume.Live).IsEmpty() {
 			if err := j.reconciler.takeInventory(ctx, key.peerID, []uint64{volume.ID}); err != nil && !errors.Is(err, errFalseInventory) {
-				j.markUnresponsive(key.peerID)
+				j.markUnresponsive(key.peerID, false)
 				return ctx.Err()
 			}
 		}

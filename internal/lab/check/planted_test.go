@@ -296,12 +296,13 @@ var plantedBugs = []struct {
 		{"internal/coordinator/shardleader/cleanup.go", "volume.Live && holder.Corrupt.IsEmpty() &&", "volume.Live &&"},
 	}},
 	{"RemovalIncludesLiveFiles", RuleNoDeletion, smallCluster, deleteHalfOfFiles, []SourceEdit{
-		{"internal/coordinator/shardleader/remover.go", "holder.Unremoved.Subtract(evicted)", "holder.Unremoved.Subtract(evicted).Union(volume.Live)"},
+		{"internal/coordinator/shardleader/remover.go", "holder.Unremoved.Subtract(volume.ListFiles())", "holder.Unremoved.Union(volume.Live)"},
 	}},
 	{"LimitIsTooHigh", RuleCopyLimit, smallCluster, stopTwoHolders, raisedLimitEdits},
 	{"RepairWritesAtLimit", RuleWriteLimit, smallCluster, stopTwoHoldersInTurn, raisedLimitEdits},
 	{"ExcessIsNeverTrimmed", RuleRejoinLimit, expiringCluster, returnExpiredHolder, []SourceEdit{
 		{"internal/coordinator/shardleader/cleanup.go", "c.startTrim(ctx, state, plan.excess)", ""},
+		{"internal/coordinator/shardleader/cleanup.go", "step.run = c.trimmer.dropOrRejoinHolder", ""},
 	}},
 	{"RepairAboveFloor", RuleFloor, defaultCluster, stopHoldersAboveFloor, []SourceEdit{
 		{"internal/policy/policy.go", "return min(s.Floor, RequiredGroupCount)", "return s.Floor"},
@@ -321,6 +322,7 @@ var plantedBugs = []struct {
 	}},
 	{"CopyReportsAreDropped", RuleFloor, defaultCluster, emptyHolderDiskBeforeReport, []SourceEdit{
 		{"internal/gateway/shardclient/report.go", "q.requeueStoredReports(batch)", "len(batch)"},
+		{"internal/coordinator/shardleader/inventory.go", "losses = append(cancelUndeliveredCopies(volumes, peerID, listed), losses...)", ""},
 	}},
 	{"CatalogIgnoresLosses", RulePhantomCopy, defaultCluster, emptyHolderDisk, []SourceEdit{
 		{"internal/coordinator/catalog/holders.go", ".Union(seqset.Set(update.Lost).Intersect(volume.Live))", ""},

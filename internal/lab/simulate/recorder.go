@@ -160,8 +160,8 @@ func (s *simulation) countFilesPerVolume() int64 {
 // auditCopyCounts recounts every volume's copies. Those of rejoining holders do not count until they are reconciled.
 func (h *shard) auditCopyCounts() {
 	rejoiningCounts := map[int32]int{}
-	for _, volumeID := range h.rejoining {
-		rejoiningCounts[volumeID]++
+	for _, holder := range h.rejoining {
+		rejoiningCounts[holder.volumeID]++
 	}
 	for id := range int32(len(h.volumes)) {
 		h.maxCountedCopies = max(h.maxCountedCopies, h.countCopies(id)-rejoiningCounts[id])

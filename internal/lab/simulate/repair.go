@@ -213,13 +213,18 @@ func (h *shard) cancelTransfers() {
 	})
 }
 
+type rejoiningHolder struct {
+	volumeID int32
+	peer     policy.PeerIndex
+}
+
 // reconcileHolder handles the copies of a peer that has returned. The eager baseline discards those that it has replaced.
 func (h *shard) reconcileHolder(index policy.PeerIndex) {
 	for _, id := range slices.Clone(h.volumesByPeer[index]) {
 		if h.settings.Name == policy.NameEager && int(h.counters[id].reachableCount) > h.settings.Target {
 			h.removeHolder(id, index)
 		} else if h.settings.Spare != UnlimitedSpare {
-			h.rejoining = append(h.rejoining, id)
+			h.rejoining = append(h.rejoining, rejoiningHolder{id, index})
 		}
 	}
 }
@@ -228,7 +233,8 @@ func (h *shard) reconcileHolder(index policy.PeerIndex) {
 // back from a remaining holder, which counts as repair. The only reachable copy stays.
 func (h *shard) rejoinHolders() {
 	s := h.simulation
-	h.rejoining = slices.DeleteFunc(h.rejoining, func(id int32) bool {
+	h.rejoining = slices.DeleteFunc(h.rejoining, func(holder rejoiningHolder) bool {
+		id := holder.volumeID
 		if h.volumes[id].isTransferring {
 			return false
 		}
@@ -245,7 +251,7 @@ func (h *shard) rejoinHolders() {
 				h.totals.repairBytes += float64(s.options.VolumeBytes)
 				h.totals.breakdown.Verification += float64(s.options.VolumeBytes)
 			}
-			h.removeHolder(id, s.population.SelectSurplusHolder(counted, reachable))
+			h.removeHolder(id, s.population.SelectSurplusHolder(counted, reachable, holder.peer))
 		}
 		return true
 	})

@@ -75,7 +75,7 @@ type shard struct {
 	volumesByPeer [][]int32
 	repairQueue   []int32
 	transfers     []transfer
-	rejoining     []int32
+	rejoining     []rejoiningHolder
 	loadChanges   []loadChange
 	// waitingByStep lists the volumes by their dueStep. Entries for an earlier dueStep are not removed.
 	waitingByStep map[int32][]int32

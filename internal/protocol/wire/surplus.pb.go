@@ -31,9 +31,11 @@ type DropSurplusHolderRequest struct {
 	Placement       uint32                 `protobuf:"varint,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	RemainingCopies []*RemainingCopies     `protobuf:"bytes,4,rep,name=remaining_copies,json=remainingCopies,proto3" json:"remaining_copies,omitempty"`
 	// As in ProveRequest.
-	Nonce         []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// A seqset.Set of generations that need no remaining copy. Bytes of any further generation fail the request.
+	DeadGenerations []byte `protobuf:"bytes,6,opt,name=dead_generations,json=deadGenerations,proto3" json:"dead_generations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DropSurplusHolderRequest) Reset() {
@@ -97,6 +99,13 @@ func (x *DropSurplusHolderRequest) GetRemainingCopies() []*RemainingCopies {
 func (x *DropSurplusHolderRequest) GetNonce() []byte {
 	if x != nil {
 		return x.Nonce
+	}
+	return nil
+}
+
+func (x *DropSurplusHolderRequest) GetDeadGenerations() []byte {
+	if x != nil {
+		return x.DeadGenerations
 	}
 	return nil
 }
@@ -166,13 +175,14 @@ var File_wire_surplus_proto protoreflect.FileDescriptor
 
 const file_wire_surplus_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/surplus.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"\xcf\x01\n" +
+	"\x12wire/surplus.proto\x12\rholdfast.wire\x1a\x0fwire/peer.proto\"\xfa\x01\n" +
 	"\x18DropSurplusHolderRequest\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\x06R\bvolumeId\x12\x17\n" +
 	"\apeer_id\x18\x02 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x03 \x01(\rR\tplacement\x12I\n" +
 	"\x10remaining_copies\x18\x04 \x03(\v2\x1e.holdfast.wire.RemainingCopiesR\x0fremainingCopies\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\fR\x05nonce\"x\n" +
+	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12)\n" +
+	"\x10dead_generations\x18\x06 \x01(\fR\x0fdeadGenerations\"x\n" +
 	"\x0fRemainingCopies\x12\x17\n" +
 	"\apeer_id\x18\x01 \x01(\x06R\x06peerId\x12\x1c\n" +
 	"\tplacement\x18\x02 \x01(\rR\tplacement\x12.\n" +
