@@ -13,6 +13,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Learning churn groups, and placing across them](churn-groups.md)
 - [Placement by uplink, and the steady state](uplink-placement.md)
 - [Enforcing the copy limit](copy-limit.md)
+- [Ending an excess in few steps](return-of-expired-holders.md)
 - [Observations about copies, repeated under starvation](copies-under-starvation.md)
 - [Priority for the repair of a last reachable copy](repair-priority.md)
 - [The rate of repair: buffers, the leaders' budget, and one read for several copies](repair-transport.md)
