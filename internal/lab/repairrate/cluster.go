@@ -88,13 +88,14 @@ func (c *cluster) start(ctx context.Context) (err error) {
 
 // generateArchive gives each volume random holders.
 func (c *cluster) generateArchive(ctx context.Context) error {
-	settings := wire.NewDefaultSettings()
-	settings.IsTrial, settings.ShardCount, settings.ReplicaCount, settings.Floor = new(true), shardCount, 1, initialCopyCount
+	settings := wire.NewArchiveSettings()
+	settings.IsTrial, settings.ReplicaCount, settings.Floor = new(true), 1, initialCopyCount
+	shardCount := settings.ShardCount
 	clusterFile := &identity.ClusterFile{Key: crypt.NewKey(), Initialized: true, CoordinatorAddresses: []string{coordinatorAddress}}
 	c.authority, c.files = identity.NewAuthority(clusterFile.Key), numbered.NewFiles(archive.MeanFileSize)
 	c.peers = localcluster.GeneratePeers(c.PeerCount)
 	volumeCount := workSurplus * c.sumUplinks() * (c.Warmup + c.Duration).Seconds() / (filesPerVolume * archive.MeanFileSize)
-	volumesPerShard := uint32(max(volumeCount, workSurplus*float64(c.PeerCount))/shardCount) + 1
+	volumesPerShard := uint32(max(volumeCount, workSurplus*float64(c.PeerCount))/float64(shardCount)) + 1
 	c.index = computed.IndexConfig{
 		Path: c.getPath("index"), Key: clusterFile.Key, FileCount: volumesPerShard * shardCount * filesPerVolume,
 		ShardCount: shardCount, VolumesPerShard: volumesPerShard, MeanFileSize: archive.MeanFileSize,
@@ -118,7 +119,7 @@ func (c *cluster) generateArchive(ctx context.Context) error {
 		return peerIDs
 	}
 	_, err := bigcatalog.Fill(ctx, bigcatalog.FillOptions{
-		Size:    bigcatalog.Size{RecordCount: uint64(c.index.FileCount), VolumeCount: uint64(volumesPerShard) * shardCount, PeerCount: uint64(c.PeerCount)},
+		Size:    bigcatalog.Size{RecordCount: uint64(c.index.FileCount), VolumeCount: uint64(volumesPerShard * shardCount), PeerCount: uint64(c.PeerCount)},
 		Cluster: clusterFile, Settings: settings, Archive: &bigcatalog.Archive{Files: c.files, ListHolders: listHolders},
 		DataDirectory: c.getPath("coordinator"), Address: coordinatorAddress, Logger: slog.New(slog.DiscardHandler),
 	})

@@ -14,7 +14,6 @@ const (
 	// initialCopyCount is half of the default target, as after a mass departure. It is the floor of the first phase.
 	initialCopyCount = 4
 	filesPerVolume   = 20
-	shardCount       = 4
 
 	minRoundTrip, maxRoundTrip = 20 * time.Millisecond, 120 * time.Millisecond
 	lossRate                   = 0.0001
