@@ -54,5 +54,5 @@ The scrape's and the dashboard's rows gain from the [usage totals](usage-totals.
 
 - **Planning's tail** improved least. Its steps do not yield, and the mass departure also allocates and holds the peer table's lock. Those were not separated.
 - **Inventories** after a mass return are calls to peers, up to 64 at once for each shard, and are outside the class.
-- **Gateways have no such class.** A backup through a gateway is bounded by the coordinators' slots, but not in bytes a second.
+- **Gateways have no such class.** On a thirtieth of the archive, with all roles on five busy cores, a backup through a gateway ran at 60 MB/s and 19 reads in 10,000 missed; a search cost 3.5. Such a backup now slows to 16 MiB/s while requests wait at that gateway. The class cannot see other processes, so six coordinators that share cores still get a slot each.
 - The class bounds the background's disk reads only by its slots. All these runs had their tables in the page cache.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"io"
 	"runtime"
 	"time"
 
@@ -35,4 +37,9 @@ func (g *Gateway) newAdmissionController() *admission.Controller {
 func (g *Gateway) IsRefusingReads() bool {
 	refusedAt := g.readRefusedAt.Load()
 	return refusedAt != nil && time.Since(*refusedAt) < refusalMemory
+}
+
+// NewBackgroundWriter is admission.Controller.NewBackgroundWriter.
+func (g *Gateway) NewBackgroundWriter(ctx context.Context, output io.Writer) io.Writer {
+	return g.admission.NewBackgroundWriter(ctx, output)
 }

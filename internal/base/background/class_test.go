@@ -59,9 +59,9 @@ func TestKindsShareSlotsByWeight(t *testing.T) {
 			time.Sleep(duration)
 			w.stop()
 			for kind, computed := range w.computed {
-				expected := duration * time.Duration(slotCount) / (2 * planningWeight)
-				if Kind(kind) == Planning {
-					expected *= planningWeight
+				expected := duration * time.Duration(slotCount) / 2
+				if Kind(kind) != Planning {
+					expected /= planningWeight
 				}
 				if (computed - expected).Abs() > expected/10 {
 					t.Errorf("with %d cores, %s ran for %v; expected about %v", coreCount, kindNames[kind], computed, expected)

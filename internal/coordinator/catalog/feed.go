@@ -46,8 +46,8 @@ func (t *shardTransaction) appendToFeed(name *wire.FileName, current, next *wire
 	t.meta.Feed.Next++
 }
 
-func getFeedLimit(meta *catalogpb.ShardMeta) uint64 {
-	if meta.CatalogVersion >= wire.CatalogVersion6 {
+func getFeedLimit(hasCatalogVersion6 bool) uint64 {
+	if hasCatalogVersion6 {
 		return maxVersion6FeedEntries
 	}
 	return maxFeedEntries
@@ -59,7 +59,7 @@ func (t *shardTransaction) trimFeed(cutoffMs int64) {
 	if feed == nil {
 		return
 	}
-	first := feed.Next - min(feed.Next-feed.First, getFeedLimit(t.meta))
+	first := feed.Next - min(feed.Next-feed.First, getFeedLimit(t.hasCatalogVersion6()))
 	// Times ascend apart from the differences of leaders' clocks, which are small beside wire.FeedRetention.
 	first += uint64(sort.Search(int(feed.Next-first), func(offset int) bool {
 		change := &wire.ObjectChange{}
@@ -78,7 +78,8 @@ func (s *Shard) DescribeFeed(reader pebble.Reader) (oldestMs int64, isFull bool,
 	if err != nil || len(page.Changes) == 0 {
 		return 0, false, err
 	}
-	return page.Changes[0].TimeMs, page.Range.Next-page.Range.First >= getFeedLimit(s.GetMeta()), nil
+	limit := getFeedLimit(s.GetMeta().CatalogVersion >= wire.CatalogVersion6)
+	return page.Changes[0].TimeMs, page.Range.Next-page.Range.First >= limit, nil
 }
 
 // ReadFeed returns the first changes under a prefix, which may be none although later ones exist.

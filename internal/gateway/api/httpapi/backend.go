@@ -19,6 +19,8 @@ type Backend interface {
 	Delete(ctx context.Context, sha256 [32]byte) error
 	ListCopies(ctx context.Context, sha256 [32]byte) (fileID string, answer *wire.ListCopiesResponse, err error)
 	GetShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error)
+	// NewBackgroundWriter returns output, slowed while other requests wait.
+	NewBackgroundWriter(ctx context.Context, output io.Writer) io.Writer
 	// ScrapeShardStatuses may return statuses from some seconds before the call.
 	ScrapeShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error)
 }

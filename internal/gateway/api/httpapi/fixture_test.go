@@ -119,6 +119,10 @@ func (b *memoryBackend) ListCopies(_ context.Context, hash [32]byte) (string, *w
 	return "f1", &wire.ListCopiesResponse{Copies: []*wire.Copy{{PeerId: 10, PeerName: "peer-0", ChurnGroup: "g", State: "online"}}}, err
 }
 
+func (*memoryBackend) NewBackgroundWriter(_ context.Context, output io.Writer) io.Writer {
+	return output
+}
+
 func (b *memoryBackend) ScrapeShardStatuses(ctx context.Context) ([]*wire.ShardStatus, error) {
 	return b.GetShardStatuses(ctx)
 }

@@ -117,7 +117,7 @@ func (h *Handler) serveBackup(current exchange) (int, error) {
 	session, stream := h.config.OpenSession(h.config.Logger), &jobStream{handler: h, current: current, contentType: "application/octet-stream"}
 	defer session.Close()
 	auth.GetActor(current.ctx).LogIntent(h.config.Logger, "backup")
-	buffered := bufio.NewWriterSize(stream, backupBufferBytes)
+	buffered := bufio.NewWriterSize(h.config.Backend.NewBackgroundWriter(current.ctx, stream), backupBufferBytes)
 	_, err := session.WriteBackup(current.ctx, buffered)
 	if err == nil {
 		err = buffered.Flush()
