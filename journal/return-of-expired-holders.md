@@ -63,6 +63,15 @@ It remains for a holder of which some copy is needed, and for holders that retur
 - The probe runs beside the verification, and serves the commit and the request too. It ran up to four times.
 - Staged holders are fenced together, and all holders get their removals together.
 - An eviction no longer waits for the removal of the holder's dead generations.
-- Up to 1 MiB of small files is read back, even if larger ones are compared.
+- Up to 1 MiB of small files is read back, in batches of 1,024, while the larger ones are compared.
+
+| Measurement | `67e65ec4` | Now |
+| --- | --- | --- |
+| Steps of a simulated mass return, ten runs or more | 12 or 13 | 10 or 11 |
+| One holder at 0.7 s a step, simulated | 8.0 s | 6.5 s, so 5 s are still missed |
+| Violations of seed 6 with only rejoins, on one shared core, side by side, once | 572 | 100, without the last item |
+
+In that run, most evictions committed 3.3 s after the rejoins began, and the volumes with the most files after 6 s. The last item is for those: it took a simulated volume of 769 files from 14 steps to 10.
+The next step would be to move the four calls of a read-back into the gateway, and to fetch the fencing token during the commit.
 
 **Rejected.** Running the listing beside the second proof saved a step, but failed `TestReadBackFromReplacedPacksPermitsNoRemovalOfLaterFile` in 2 of 300 runs.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -24,40 +23,41 @@ func omitSmallestFiles(entries []*wire.FileEntry) []*wire.FileEntry {
 	return entries
 }
 
-// compareCopies reports whether the evictions of a plan were examined before the call. If not, it finds those that lose
-// no information, and so need no read over a volunteer's uplink: the slot is empty, or its copy equals the remaining one.
-func (j *trimJob) compareCopies(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
-	var comparisons sync.WaitGroup
-	var mutex sync.Mutex
-	wasCompared := true
+// comparison examines whether an eviction loses no information, and so needs no read over a volunteer's uplink: the slot is
+// empty, or its copy equals the remaining one.
+type comparison struct {
+	files   seqset.Set
+	entries []*wire.FileEntry
+	// identical and empty are the results.
+	identical observation
+	empty     seqset.Set
+}
+
+// planComparisons returns a comparison for each eviction of plan that has unexamined files and is worth one.
+func (j *trimJob) planComparisons(volume *catalog.Volume, plan evictionPlan) map[evictionKey]*comparison {
+	comparisons := map[evictionKey]*comparison{}
 	for key, files := range plan {
 		files = files.Intersect(volume.Live).Subtract(j.compared[key]).Subtract(j.listVerifiedFiles(key.remainingPeerID))
 		if key.remainingPeerID == 0 || files.IsEmpty() {
 			continue
 		}
 		entries, _, err := j.readManifest(volume.ID, files, maxVolumeFiles, unlimitedBytes)
-		if err != nil {
-			continue
+		if entries = omitSmallestFiles(entries); err == nil && len(entries) > 0 {
+			j.compared[key] = j.compared[key].Union(files)
+			comparisons[key] = &comparison{files: wire.ListGenerations(entries), entries: entries}
 		}
-		if entries = omitSmallestFiles(entries); len(entries) == 0 {
-			continue
-		}
-		j.compared[key], wasCompared = j.compared[key].Union(files), false
-		comparisons.Go(func() {
-			holder := volume.FindPeer(key.peerID)
-			copies := slices.DeleteFunc(entries, func(file *wire.FileEntry) bool { return !holder.HasFile(file.Generation) })
-			identical := j.peerClient.observeIdenticalCopies(ctx, volume.ID, key, copies)
-			var empty seqset.Set
-			if unrecorded := files.Intersect(holder.Missing).Subtract(holder.Corrupt); !unrecorded.IsEmpty() {
-				if intact, damaged, err := j.peerClient.listStoredFiles(ctx, makeHolderKey(volume, holder)); err == nil {
-					empty = unrecorded.Subtract(intact).Subtract(damaged)
-				}
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			j.identical[key], j.empty[key] = addObservation(j.identical[key], identical), j.empty[key].Union(empty)
-		})
 	}
-	comparisons.Wait()
-	return wasCompared
+	return comparisons
+}
+
+// runComparison changes only c.
+func (j *trimJob) runComparison(ctx context.Context, volume *catalog.Volume, key evictionKey, c *comparison) {
+	holder := volume.FindPeer(key.peerID)
+	copies := slices.DeleteFunc(c.entries, func(file *wire.FileEntry) bool { return !holder.HasFile(file.Generation) })
+	c.identical = j.peerClient.observeIdenticalCopies(ctx, volume.ID, key, copies)
+	if unrecorded := c.files.Intersect(holder.Missing).Subtract(holder.Corrupt); !unrecorded.IsEmpty() {
+		if intact, damaged, err := j.peerClient.listStoredFiles(ctx, makeHolderKey(volume, holder)); err == nil {
+			c.empty = unrecorded.Subtract(intact).Subtract(damaged)
+		}
+	}
 }

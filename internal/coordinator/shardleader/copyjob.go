@@ -22,6 +22,8 @@ const (
 	// A batch is the unit of resumption, and the most that a cancelled transfer can overstate its bytes by.
 	maxBatchFiles = 256
 	maxBatchBytes = 4 << 20
+	// maxVerificationFiles is higher, because an excess lasts until the last batch of its read-back.
+	maxVerificationFiles = 1024
 	// maxRemovalFiles keeps a request's tombstones within the reserve of a peer whose disk is full. Outdated
 	// peers commit all of a request or none.
 	maxRemovalFiles = 500
@@ -41,6 +43,8 @@ type copyJob struct {
 	predecessors predecessors
 	// samplesChunk verifies one random chunk of each file.
 	samplesChunk bool
+	// maxFiles, unless it is 0, replaces maxBatchFiles.
+	maxFiles int
 	// maxBytesPerSecond limits the rate of each batch, unless it is 0.
 	maxBytesPerSecond int64
 	urgency           jobUrgency
@@ -137,7 +141,7 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 			return firstFailure
 		}
 		batchContext, remaining := job.urgency.beginBatch(ctx, remaining)
-		files, batch, err := c.readManifest(job.volumeID, remaining, maxBatchFiles, maxBatchBytes)
+		files, batch, err := c.readManifest(job.volumeID, remaining, cmp.Or(job.maxFiles, maxBatchFiles), maxBatchBytes)
 		if err != nil {
 			job.urgency.endBatch()
 			return err

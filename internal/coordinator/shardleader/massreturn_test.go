@@ -11,6 +11,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
+	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
 // slowSteps adds one delay to each commit, and to each call to a peer or a gateway.
@@ -88,6 +89,19 @@ func TestExcessAfterMassReturnEndsInFewSerialSteps(t *testing.T) {
 	})
 }
 
+// restartSlowLeader starts a leader whose commits and calls take stepTime, and waits for its inventories.
+func (s *simulation) restartSlowLeader(stepTime time.Duration) {
+	var delay atomic.Int64
+	delay.Store(int64(stepTime))
+	s.configureTerm = func(_ context.Context, config *Config) {
+		slow := slowSteps{config.Group, config.Network, &delay}
+		config.Group, config.Network = slow, slow
+	}
+	s.stopLeader()
+	s.startLeader()
+	time.Sleep(time.Minute)
+}
+
 // returnHolderOnStarvedCoordinator needs 0.7 s for each call and commit, and returns an error if the excess lasts over 5 s.
 // With needsRejoin, the returning holder has a file that no other has.
 func (s *simulation) returnHolderOnStarvedCoordinator(needsRejoin bool) error {
@@ -100,15 +114,7 @@ func (s *simulation) returnHolderOnStarvedCoordinator(needsRejoin bool) error {
 		s.loseFile(true, files[1], s.listReadableCopies(files[1])...)
 	}
 	s.editPeers(func(peer *mockPeer) { peer.answersProofs = true }, 1, 2, 3, 4)
-	var delay atomic.Int64
-	delay.Store(int64(stepTime))
-	s.configureTerm = func(_ context.Context, config *Config) {
-		slow := slowSteps{config.Group, config.Network, &delay}
-		config.Group, config.Network = slow, slow
-	}
-	s.stopLeader()
-	s.startLeader()
-	time.Sleep(time.Minute)
+	s.restartSlowLeader(stepTime)
 	s.requireDiskCopies(files[0], 1, 2, 3, 4)
 	start := time.Now()
 	s.setOnline(true, returningID)
@@ -126,5 +132,28 @@ func TestExcessEndsWithinFiveSecondsOnStarvedCoordinator(t *testing.T) {
 func TestExcessOfRejoinedHolderEndsWithinFiveSecondsOnStarvedCoordinator(t *testing.T) {
 	runSimulation(t, layout{4, 4, 3, 0}, func(s *simulation) {
 		testutil.ExpectFailure(s.t, "an excess outlasts 5 s on a coordinator that is short of CPU time", s.returnHolderOnStarvedCoordinator(true))
+	})
+}
+
+func TestExcessOfManyFilesOfMixedSizesTakesNoFurtherSteps(t *testing.T) {
+	const stepDuration, maxStepCount = time.Second, 11
+	runSimulation(t, layout{4, 4, 3, 0}, func(s *simulation) {
+		files := append(s.uploadToOneVolume(3*maxBatchFiles, tinyFileSize), s.uploadFiles(1, 2*wire.PartSize)...)
+		largeFile, returningID := files[len(files)-1], s.listDiskCopies(files[0])[0]
+		if largeFile.volumeID != files[0].volumeID {
+			s.t.Fatal("the files are in different volumes")
+		}
+		s.setOnline(false, returningID)
+		time.Sleep(4 * policyDay)
+		s.loseFile(true, files[0], s.listReadableCopies(files[0])...) // So the holder rejoins.
+		s.editPeers(func(peer *mockPeer) { peer.answersProofs = true }, 1, 2, 3, 4)
+		s.restartSlowLeader(stepDuration)
+		s.requireDiskCopies(largeFile, 1, 2, 3, 4)
+		start := time.Now()
+		s.setOnline(true, returningID)
+		s.waitForCondition("the first request removes copies", time.Minute, func() bool { return len(s.listDiskCopies(files[1])) == 3 })
+		if stepCount := int(time.Since(start) / stepDuration); stepCount > maxStepCount {
+			s.t.Errorf("the first removal followed %d commits and calls; expected at most %d", stepCount, maxStepCount)
+		}
 	})
 }

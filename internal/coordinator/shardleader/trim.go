@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
-	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/peertable"
@@ -70,7 +67,7 @@ type trimJob struct {
 	readBacks map[uint64]holderReadBack
 	// superseded is keyed by peer ID.
 	superseded map[uint64]supersededFiles
-	// compared is the evictions that compareCopies has examined. Those in identical and empty need no read-back.
+	// compared is the evictions that planComparisons has examined. Those in identical and empty need no read-back.
 	compared, empty evictionPlan
 	identical       map[evictionKey][]observation
 	// background has the discards and the records of bytes read. They run beside the later steps, so that they do not prolong the excess.
@@ -79,41 +76,6 @@ type trimJob struct {
 
 // supersededFiles is the result of listRecordedSuccessors for a holder whose Unremoved is unremoved.
 type supersededFiles struct{ unremoved, files seqset.Set }
-
-// holderReadBack is what a trimJob has learned from reading one holder's copies.
-type holderReadBack struct {
-	observations []observation
-	// unreadable is the files that are damaged, or that the peer itself kept failing to return.
-	unreadable seqset.Set
-	// unknown is the files whose reads kept failing for other causes. They justify no eviction, but are no reason for one either.
-	unknown seqset.Set
-	// failureCount counts the reads in a row that gave no verdict.
-	failureCount int
-}
-
-// listDecidedFiles returns the files that the job does not read again.
-func (r holderReadBack) listDecidedFiles() seqset.Set {
-	return listIntactFiles(r.observations).Union(r.unreadable).Union(r.unknown)
-}
-
-// addResult notes a read of files. isPeerAtFault reports that the peer failed it without losing its connection.
-func (r *holderReadBack) addResult(files seqset.Set, result observation, isPeerAtFault bool) {
-	r.observations, r.unreadable = addObservation(r.observations, result), r.unreadable.Union(result.damaged)
-	undecided := files.Subtract(result.intact).Subtract(result.damaged)
-	if r.failureCount++; undecided != files {
-		r.failureCount = 0
-	}
-	switch {
-	case r.failureCount >= maxVerificationFailures && isPeerAtFault:
-		r.unreadable = r.unreadable.Union(undecided)
-	case r.failureCount >= maxVerificationFailures || r.failureCount > 0 && time.Since(result.time) >= peerCallTimeout:
-		r.unknown = r.unknown.Union(undecided)
-	}
-}
-
-func (j *trimJob) listVerifiedFiles(peerID uint64) seqset.Set {
-	return listIntactFiles(j.readBacks[peerID].observations)
-}
 
 // run takes each step from the current volume, so that changes during a long verification do not waste it.
 func (j *trimJob) run(ctx context.Context) error {
@@ -155,21 +117,6 @@ func (j *trimJob) runStep(ctx context.Context, volume *catalog.Volume, excess se
 		return ctx.Err()
 	}
 	return j.commitEvictions(ctx, volume, plan)
-}
-
-// checkPlan reports whether a plan's probes and verifications had all passed before the call. If not, it does the next ones.
-func (j *trimJob) checkPlan(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
-	probedIDs := j.listProbedHolders(volume, plan)
-	// A read of a suspect copy from an unresponsive peer has a longer timeout than a probe.
-	if j.isForUpload {
-		return j.probeHolders(ctx, probedIDs) && j.compareCopies(ctx, volume, plan) && j.verifyCopies(ctx, volume, plan)
-	}
-	var haveAllAnswered bool
-	var probes sync.WaitGroup
-	probes.Go(func() { haveAllAnswered = j.probeHolders(ctx, probedIDs) })
-	wasVerified := j.compareCopies(ctx, volume, plan) && j.verifyCopies(ctx, volume, plan)
-	probes.Wait()
-	return haveAllAnswered && wasVerified
 }
 
 // freePendingSlots reports whether excess has slots that need no further decision, and frees those of all holders at once.
@@ -244,111 +191,6 @@ func (j *trimJob) markUnresponsive(peerID uint64, isKeeping bool) {
 func (j *trimJob) forgetFailure(peerID uint64) {
 	isPeer := func(otherID uint64) bool { return otherID == peerID }
 	j.unresponsivePeerIDs, j.keepingPeerIDs = slices.DeleteFunc(j.unresponsivePeerIDs, isPeer), slices.DeleteFunc(j.keepingPeerIDs, isPeer)
-}
-
-// probeRemoval reports whether a peer has answered a removal request within probeLifetime. It is safe for concurrent use.
-func (j *trimJob) probeRemoval(ctx context.Context, peerID uint64) bool {
-	if answerTime, isKnown := j.probeTimes.Load(peerID); isKnown && time.Since(answerTime.(time.Time)) < probeLifetime {
-		return true
-	}
-	if copyproof.ProbeRemoval(ctx, j.Network.Route(peerID), j.volumeID) != nil {
-		return false
-	}
-	j.probeTimes.Store(peerID, time.Now())
-	return true
-}
-
-// listSuspectCopies returns, by peer ID, the copies on holders that failed the upload, of the files that lose a copy in plan.
-// Such a holder may only have been unreachable from the upload's gateway. Those that failed this job too are omitted.
-func (j *trimJob) listSuspectCopies(volume *catalog.Volume, plan evictionPlan) map[uint64]seqset.Set {
-	var evicted seqset.Set
-	for key, files := range plan {
-		evicted = evicted.Union(files.Intersect(volume.ListCopies(volume.FindPeer(key.peerID))))
-	}
-	copies := map[uint64]seqset.Set{}
-	for _, peerID := range j.failedPeerIDs {
-		holder := volume.FindPeer(peerID)
-		if holder == nil || slices.Contains(j.unresponsivePeerIDs, peerID) {
-			continue
-		}
-		if files := evicted.Intersect(volume.ListCopies(holder)).Subtract(j.readBacks[peerID].unreadable); !files.IsEmpty() {
-			copies[peerID] = files
-		}
-	}
-	return copies
-}
-
-// listProbedHolders returns the peers that lose copies in plan, or have suspect ones.
-func (j *trimJob) listProbedHolders(volume *catalog.Volume, plan evictionPlan) []uint64 {
-	peerIDs := slices.Collect(maps.Keys(j.listSuspectCopies(volume, plan)))
-	for key := range plan {
-		peerIDs = append(peerIDs, key.peerID)
-	}
-	slices.Sort(peerIDs)
-	return slices.Compact(peerIDs)
-}
-
-// probeHolders reports whether all of peerIDs answer. An eviction that is not confirmed costs a copy and frees no slot.
-func (j *trimJob) probeHolders(ctx context.Context, peerIDs []uint64) bool {
-	var probes errgroup.Group
-	for _, peerID := range peerIDs {
-		probes.Go(func() error {
-			if j.probeRemoval(ctx, peerID) {
-				return nil
-			}
-			j.markUnresponsive(peerID, false)
-			return errPeerRequestFailed
-		})
-	}
-	return probes.Wait() == nil
-}
-
-// verifyCopies reports whether the copies on which a plan relies were read back before the call. If not, it reads them.
-func (j *trimJob) verifyCopies(ctx context.Context, volume *catalog.Volume, plan evictionPlan) bool {
-	jobs := map[uint64]*copyJob{}
-	addRead := func(peerID uint64, files seqset.Set) {
-		if files = files.Subtract(j.readBacks[peerID].listDecidedFiles()); peerID == 0 || files.IsEmpty() {
-			return
-		}
-		if jobs[peerID] == nil {
-			jobs[peerID] = &copyJob{volumeID: j.volumeID, sourcePeerIDs: []uint64{peerID}}
-		}
-		jobs[peerID].files = jobs[peerID].files.Union(files)
-	}
-	for key, files := range plan {
-		addRead(key.remainingPeerID, j.listUnprovenFiles(volume, key, files))
-	}
-	for peerID, files := range j.listSuspectCopies(volume, plan) {
-		addRead(peerID, files)
-	}
-	var reads sync.WaitGroup
-	var mutex sync.Mutex
-	earlier := maps.Clone(j.readBacks)
-	for peerID, job := range jobs {
-		reads.Go(func() {
-			readBack := earlier[peerID]
-			if readBack.failureCount > 0 {
-				syncutil.Sleep(ctx, time.Duration(readBack.failureCount)*minRetryDelay) // The peer table has the time to show a lost connection.
-			}
-			result, err := j.copier.observeCopies(ctx, job)
-			if err != nil {
-				j.Logger.Debug("a remaining copy failed verification", "error", err)
-			}
-			j.background.Go(func() { j.recordTransfer(ctx, &catalogpb.UpdateCopies{RepairBytes: job.transferredBytes}) })
-			mutex.Lock()
-			defer mutex.Unlock()
-			readBack.addResult(job.files, result, job.hasPeerFailed && j.isConnected(result))
-			j.readBacks[peerID] = readBack
-		})
-	}
-	reads.Wait()
-	return len(jobs) == 0
-}
-
-// listUnprovenFiles returns those of an eviction's files whose remaining copy must be read back.
-func (j *trimJob) listUnprovenFiles(volume *catalog.Volume, key evictionKey, files seqset.Set) seqset.Set {
-	holder := volume.FindPeer(key.peerID)
-	return files.Subtract(listIntactFiles(j.identical[key])).Subtract(j.empty[key].Intersect(holder.Missing).Subtract(holder.Corrupt))
 }
 
 func (j *trimJob) commitEvictions(ctx context.Context, volume *catalog.Volume, plan evictionPlan) error {
