@@ -89,7 +89,7 @@ type Client struct {
 type stream struct {
 	address string
 	cancel  context.CancelFunc
-	// hasFailed is set if the last call did. The Client's mutex guards it.
+	// hasFailed is set if the last call did, before its timeout. The Client's mutex guards it.
 	hasFailed bool
 	clock     remoteClock
 }
@@ -177,7 +177,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) {
 		if mayForward = len(response.GetRenewedShards()) > 0; err == nil {
 			continue
 		}
-		if mayForward = c.recordStreamFailure(s, err); mayForward {
+		if mayForward = c.recordStreamFailure(s, err, time.Since(sentAt)); mayForward {
 			syncutil.Sleep(ctx, retryInterval)
 		} else {
 			syncutil.Sleep(ctx, idleRetryInterval)
@@ -199,11 +199,12 @@ func (c *Client) buildRequest(s *stream) *wire.RenewLeasesRequest {
 	return request
 }
 
-// recordStreamFailure reports whether any lease is overdue.
-func (c *Client) recordStreamFailure(s *stream, err error) (isOverdue bool) {
+// recordStreamFailure reports whether any lease is overdue. A call that has lasted for its timeout may have spanned a pause of this
+// process, so it leaves the failure to checkRenewals.
+func (c *Client) recordStreamFailure(s *stream, err error, callDuration time.Duration) (isOverdue bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s.hasFailed = true
+	s.hasFailed = callDuration < c.config.Kind.callTimeout
 	haveAllFailed := true
 	for _, other := range c.streams {
 		haveAllFailed = haveAllFailed && other.hasFailed
