@@ -281,7 +281,8 @@ func (s *Store) RepeatCompletion(ctx context.Context, name Name, uploadID, entit
 		}
 	}
 	if errors.Is(err, gateway.ErrNotFound) {
-		err = newNoUploadError(name, uploadID)
+		// A purge or a takedown has removed the object's file since it was read.
+		return s.resolveWrite(ctx, name, completionKey, nil, newNoUploadError(name, uploadID))
 	}
 	return object, err
 }
