@@ -53,6 +53,7 @@ check-known-issues: build
 
 check-planted-bugs:
 	$(GO) test -timeout 30m -v ./internal/lab/check -run 'PlantedBugs|LoopDisk' -planted-bugs
+	$(GO) test -timeout 1h -v ./internal/e2e/namesim -run PlantedBugs -planted-bugs
 
 # Upgrades under load from each Git revision in OLD_RELEASE to the working tree: in the documented order, and in mistaken ones.
 # The runs are sequential, because they use the same fixed ports.

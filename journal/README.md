@@ -148,6 +148,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 ## Checks
 
 - [Checking the promises from outside](checker.md)
+- [A seeded simulation of names](name-simulation.md)
 - [`make check` after takedowns, S3 versions and the new admission](make-check-with-new-features.md)
 - [`make check` after the fixes to the fourth release](make-check-after-bug-fixes.md)
 - [A history check of takedowns, S3 versions and catalog outages](history-check-of-features.md)
