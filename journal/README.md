@@ -50,6 +50,9 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Lookups, and the rest of a coordinator's CPU](lookups.md)
 - [Idle shards, and their default number](idle-shards.md)
 - [A catalog of 200 million named files](large-catalog.md)
+- [Usage totals that a scrape only reads](usage-totals.md)
+- [One class for background work](background-class.md)
+- [One memory budget](memory-budget.md)
 - [One flow control for all groups](flow-control.md)
 - [Credits for quotas](quota-credits.md)
 - [One charge for the names of a moved object](shared-charges.md)
