@@ -52,7 +52,7 @@ DIR/cluster.json appears when uploads are accepted. Running the command again re
 	flags.IntVar(&f.peerCount, "peers", localcluster.DefaultPeerCount, "number of peers")
 	flags.IntVar(&f.gatewayCount, "gateways", 1, "number of gateways")
 	flags.IntVar(&f.coordinatorCount, "coordinators", 1, "number of coordinators")
-	flags.IntVar(&f.siteCount, "sites", 0, "number of sites, each with consecutive gateways and coordinators (default: none)")
+	flags.IntVar(&f.siteCount, "sites", 0, "number of sites, each with consecutive gateways and coordinators, by default one of each (default: none)")
 	flags.IntVar(&f.basePort, "base-port", localcluster.DefaultBasePort, "first of the cluster's ports; 0 selects free ports")
 	flags.Var(&f.cacheBytes, "gateway-cache-bytes", "size of each gateway's cache in memory; 0 also disables the disk cache, unless its size is given")
 	flags.Var(&f.diskCacheBytes, "gateway-disk-cache-bytes", "size of each gateway's cache on disk; 0 disables it")
@@ -72,6 +72,11 @@ func (f *clusterUpFlags) buildOptions(command *cobra.Command) (localcluster.Opti
 		return options, cliutil.UsageErrorf("--peers is %d; expected 0 to %d", f.peerCount, maxLocalPeerCount)
 	case f.gatewayCount < 1 || f.coordinatorCount < 1:
 		return options, cliutil.UsageErrorf("--gateways is %d and --coordinators is %d; expected at least 1 of each", f.gatewayCount, f.coordinatorCount)
+	}
+	for name, count := range map[string]*int{"gateways": &f.gatewayCount, "coordinators": &f.coordinatorCount} {
+		if !command.Flags().Changed(name) {
+			*count = max(*count, f.siteCount)
+		}
 	}
 	applies := func(flagName string) bool { return !isStored || command.Flags().Changed(flagName) }
 	if applies("peers") {

@@ -13,8 +13,7 @@ func formatFaultTolerance(tolerance *client.FaultTolerance) string {
 		return ""
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Survives: the loss of %s, of %s, and of %s\n", formatServerCount(tolerance.CoordinatorCount, "coordinator"),
-		formatServerCount(tolerance.LogStoreCount, "log store"), formatServerCount(tolerance.GatewayCount, "gateway"))
+	fmt.Fprintf(&text, "Survives: the loss of %s\n", formatSurvivableServers(tolerance))
 	if len(tolerance.Sites) > 0 {
 		fmt.Fprintf(&text, "Survives: the loss of %s\n", formatSurvivableSites(tolerance.Sites))
 	}
@@ -39,14 +38,26 @@ func formatFaultTolerance(tolerance *client.FaultTolerance) string {
 	return text.String()
 }
 
-func formatServerCount(count int, role string) string {
-	switch count {
-	case 0:
-		return "no " + role
-	case 1:
-		return "1 " + role
+func formatSurvivableServers(tolerance *client.FaultTolerance) string {
+	var optional, required []string
+	roles := []string{"coordinator", "log store", "gateway"}
+	for index, count := range []int{tolerance.CoordinatorCount, tolerance.LogStoreCount, tolerance.GatewayCount} {
+		switch count {
+		case 0:
+			required = append(required, roles[index])
+		case 1:
+			optional = append(optional, "1 "+roles[index])
+		default:
+			optional = append(optional, fmt.Sprintf("%d %ss", count, roles[index]))
+		}
 	}
-	return fmt.Sprintf("%d %ss", count, role)
+	switch {
+	case len(optional) == 0:
+		return "no server"
+	case len(required) == 0:
+		return strings.Join(optional, " or ")
+	}
+	return fmt.Sprintf("%s, but of no %s", strings.Join(optional, " or "), strings.Join(required, " or "))
 }
 
 // formatSurvivableSites omits the sites that are lost already.

@@ -86,7 +86,7 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 				if current, err = c.startPeerTable(ctx, group, root); err != nil && !group.IsStopped() {
 					return err
 				}
-			} else if current != nil && !proto.Equal(current.settings, directory.Settings) {
+			} else if current != nil && !hasSameLeaderSettings(current.settings, directory.Settings) {
 				// A leader's settings are immutable, so the leaders start again, on the same peer table.
 				current.stop()
 				current.SetRedundancy(directory.Settings)
@@ -103,6 +103,16 @@ func (c *coordinator) followRoot(ctx context.Context) error {
 		case <-time.After(syncutil.GetTimeToTick(followInterval)):
 		}
 	}
+}
+
+// hasSameLeaderSettings ignores the replicas, which no leader depends on. Each start of the leaders takes the peers' inventories.
+func hasSameLeaderSettings(current, next *wire.Settings) bool {
+	if current == next {
+		return true
+	}
+	next = proto.CloneOf(next)
+	next.ReplicaCount, next.ReplicasFollowCoordinators = current.ReplicaCount, current.ReplicasFollowCoordinators
+	return proto.Equal(current, next)
 }
 
 func (c *coordinator) startPeerTable(ctx context.Context, group *consensus.Group, root catalog.RootState) (*loadedPeerTable, error) {

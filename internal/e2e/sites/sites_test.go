@@ -161,10 +161,10 @@ func (c cluster) waitForStatusText(exitCode cliutil.ExitCode, gatewayIndex int, 
 
 func TestStatusNamesSiteThatMayFail(t *testing.T) {
 	c := startCluster(t, 2, 3, 3)
-	c.waitForStatusText(cliutil.ExitSuccess, 0, "the loss of 1 coordinator, of 1 log store, and of 1 gateway", "the loss of site site-1, but not of site site-0")
+	c.waitForStatusText(cliutil.ExitSuccess, 0, "the loss of 1 coordinator or 1 log store or 1 gateway", "the loss of site site-1, but not of site site-0")
 	c.ApplyToNodes(c.KillNode, c.listSiteServers("site-1")...)
 	c.Upload(clustertest.MakeContent(100))
-	c.waitForStatusText(cliutil.ExitSuccess, 0, "the loss of no coordinator", "the loss of no further site", "site-1 has 0 of 2 servers ready")
+	c.waitForStatusText(cliutil.ExitSuccess, 0, "the loss of no server", "the loss of no further site", "site-1 has 0 of 2 servers ready")
 	c.ApplyToNodes(c.StartNode, c.listSiteServers("site-1")...)
 	c.waitForTolerance(c.API, "site-1", 0)
 	c.ApplyToNodes(c.KillNode, c.listSiteServers("site-0")...)
@@ -173,7 +173,7 @@ func TestStatusNamesSiteThatMayFail(t *testing.T) {
 
 func TestStatusCountsAvailableShards(t *testing.T) {
 	c := startCluster(t, 0, 3, 1)
-	c.waitForStatusText(cliutil.ExitSuccess, 0, "the loss of no coordinator, of 1 log store")
+	c.waitForStatusText(cliutil.ExitSuccess, 0, "the loss of 1 log store or 1 gateway, but of no coordinator")
 	c.ApplyToNodes(c.KillNode, "coordinator-1")
 	c.waitForStatusText(cliutil.ExitUnavailable, 0, "Shards:   2 are unavailable", "12 of 12 online", "Unready:  "+c.GetNodeFlag("coordinator-1", "--link-address"))
 	if _, err := c.API.GetStatus(t.Context()); !errors.Is(err, client.ErrUnavailable) {
