@@ -14,7 +14,7 @@ const replicaBytesPerFile, snapshotBytesPerFile = 475, 740
 // estimateDisks sets Node.DiskBytes from the assignments that the cluster will make. Log stores are chosen by a hash, so some
 // get twice the mean.
 func (p *Plan) estimateDisks() error {
-	directory, err := bigcatalog.NewDirectory(p.listCoordinatorAddresses(), p.mapCoordinatorSites(), p.Settings)
+	directory, err := bigcatalog.NewDirectory(p.listLinkAddresses(RoleCoordinator), p.mapCoordinatorSites(), p.Settings)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (s *supervisor) runPeers(ctx context.Context, node Node, signals <-chan os.
 		Path: s.getDataPath(indexFileName), Key: p.clusterFile.Key, FileCount: p.FileCount, MeanFileSize: p.MeanFileSize,
 		ShardCount: p.Settings.ShardCount, VolumesPerShard: p.VolumesPerShard,
 	}
-	options.Archive.LogDirectory = s.OutputDirectory
+	options.Archive.LogDirectory, options.Archive.GatewayAddresses = s.OutputDirectory, p.listLinkAddresses(RoleGateway)
 	err := s.runGeneration("index", node, func() error { return computed.WriteIndex(ctx, options.Archive.Index) })
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (s *supervisor) runPeers(ctx context.Context, node Node, signals <-chan os.
 	return followSignals(ctx, running, signals)
 }
 
-// checkGatewaysRegistered returns nil once the peers' invitations would list every gateway.
+// checkGatewaysRegistered returns nil once every gateway can enrol peers.
 func (p *Plan) checkGatewaysRegistered(ctx context.Context) error {
 	servers, err := remote.Connect(ctx, p.getPath(clusterFileName), slog.New(slog.DiscardHandler))
 	if err != nil {

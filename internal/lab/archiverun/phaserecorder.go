@@ -3,7 +3,10 @@ package archiverun
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,7 +20,11 @@ const (
 	latencyDigits = 3
 	// holderCheckInterval bounds the lookups that a generator's misses add to the load.
 	holderCheckInterval = 50 * time.Millisecond
+	maxResponseCount    = 100
 )
+
+// numberPattern matches IDs, addresses and durations.
+var numberPattern = regexp.MustCompile(`\b[0-9a-f]{16,}\b|[0-9][0-9.:]*`)
 
 // PhaseResult covers the reads that one generator scheduled in one phase.
 type PhaseResult struct {
@@ -28,6 +35,8 @@ type PhaseResult struct {
 	LastReadEnd   time.Time        `json:"last_read_end"`
 	CacheHitCount int64            `json:"cache_hits"`
 	MissCauses    map[string]int64 `json:"miss_causes"`
+	// Responses counts the failed reads that had one, by its text without numbers.
+	Responses map[string]int64 `json:"responses"`
 	// CheckedMissCount counts a sample of the misses, and HolderlessMissCount those of it whose file then had no online holder.
 	CheckedMissCount    int64             `json:"checked_misses"`
 	HolderlessMissCount int64             `json:"checked_misses_without_holder"`
@@ -56,7 +65,8 @@ func newPhaseRecorder(start time.Time, phases []Phase, gateways *client.Client) 
 	for _, phase := range phases {
 		end := start.Add(phase.Duration)
 		r.phases = append(r.phases, &PhaseResult{
-			Name: phase.Name, Start: start, End: end, LastReadEnd: end, MissCauses: map[string]int64{}, latencies: stats.NewHistogram(latencyDigits),
+			Name: phase.Name, Start: start, End: end, LastReadEnd: end, MissCauses: map[string]int64{}, Responses: map[string]int64{},
+			latencies: stats.NewHistogram(latencyDigits),
 		})
 		start = end
 	}
@@ -80,6 +90,12 @@ func (r *phaseRecorder) recordRead(read load.ReadResult) {
 	}
 	if read.IsMiss {
 		phase.MissCauses[read.Cause]++
+		if status, body, _ := strings.Cut(read.Detail, ": "); strings.HasPrefix(status, "status ") {
+			text := fmt.Sprintf("%s: %.200s", status, numberPattern.ReplaceAllString(strings.TrimSpace(body), "N"))
+			if len(phase.Responses) < maxResponseCount || phase.Responses[text] > 0 {
+				phase.Responses[text]++
+			}
+		}
 		read.Latency = max(read.Latency, read.Deadline) // A fast failure must not improve the percentiles.
 		select {
 		case r.misses <- missedRead{read.Hash, phase}:

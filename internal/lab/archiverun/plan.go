@@ -172,8 +172,8 @@ func (p *Plan) listHostNodes(host string) ([]Node, error) {
 	return nodes, nil
 }
 
-func (p *Plan) listCoordinatorAddresses() (addresses []string) {
-	for _, node := range p.listNodes(RoleCoordinator) {
+func (p *Plan) listLinkAddresses(role string) (addresses []string) {
+	for _, node := range p.listNodes(role) {
 		addresses = append(addresses, node.getAddress(linkPort))
 	}
 	return addresses

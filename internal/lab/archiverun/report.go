@@ -76,7 +76,9 @@ type MeasurementReport struct {
 	Name           string         `json:"name"`
 	GeneratorCount int            `json:"generators"`
 	Phases         []*PhaseReport `json:"phases"`
-	Load           *load.Result   `json:"load"`
+	// Responses is the sum of PhaseResult.Responses.
+	Responses map[string]int64 `json:"responses"`
+	Load      *load.Result     `json:"load"`
 
 	start time.Time
 }
@@ -184,7 +186,13 @@ func mergeMeasurements(parts []*Measurement, samples []Sample) (*MeasurementRepo
 		return nil, fmt.Errorf("results of %d generators are present; expected %d", len(parts), first.GeneratorCount)
 	}
 	report := &MeasurementReport{Name: first.Name, GeneratorCount: len(parts), Load: first.Load, start: first.Phases[0].Start}
+	report.Responses = map[string]int64{}
 	for _, part := range parts {
+		for _, phase := range part.Phases {
+			for text, count := range phase.Responses {
+				report.Responses[text] += count
+			}
+		}
 		isSamePhase := func(left, right *PhaseResult) bool { return left.Start.Equal(right.Start) && left.End.Equal(right.End) }
 		if part.Load == nil || part.Load.Report == nil || !slices.EqualFunc(part.Phases, first.Phases, isSamePhase) {
 			return nil, fmt.Errorf("%s has no load, or other phases than %s", part.Node, first.Node)

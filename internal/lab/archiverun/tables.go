@@ -40,10 +40,17 @@ func (d Distribution) formatPair(format string, factor float64) string {
 	return median + " (" + maximum + ")"
 }
 
-// formatEntries lists the entries from the largest.
+// rankKeys starts with the key of the largest value.
+func rankKeys[Value int64 | float64](entries map[string]Value) []string {
+	keys := slices.Sorted(maps.Keys(entries))
+	slices.SortStableFunc(keys, func(left, right string) int { return cmp.Compare(entries[right], entries[left]) })
+	return keys
+}
+
+var cellReplacer = strings.NewReplacer("\n", " ", "|", " ")
+
 func formatEntries[Value int64 | float64](entries map[string]Value, format string, factor Value) string {
-	names := slices.Sorted(maps.Keys(entries))
-	slices.SortStableFunc(names, func(left, right string) int { return cmp.Compare(entries[right], entries[left]) })
+	names := rankKeys(entries)
 	for index, name := range names {
 		names[index] = name + " " + fmt.Sprintf(format, entries[name]*factor)
 	}
@@ -78,6 +85,12 @@ func (m *MeasurementReport) writeMisses(d *document) {
 			p.Name, p.ReadCount, 1e4*stats.DivideOrZero(p.MissCount, p.ReadCount), formatEntries(p.MissCauses, "%d", 1),
 			p.HolderlessMissCount, p.CheckedMissCount, 1e4*p.WorstUnreachableShare, p.StalledSeconds, p.Seconds, p.StalledMissCount,
 			p.LongestStall.Milliseconds(), p.LongestStallHost, p.RefusedUploadCount, p.UploadCount)
+	}
+	if texts := rankKeys(m.Responses); len(texts) > 0 {
+		d.addTable("Failed reads | The most frequent responses")
+		for _, text := range texts[:min(len(texts), 5)] {
+			d.addRow("%d | `%s`", m.Responses[text], cellReplacer.Replace(text))
+		}
 	}
 }
 
@@ -122,7 +135,7 @@ func (m *MeasurementReport) writeActivities(d *document) {
 	for _, p := range m.Phases {
 		for _, a := range p.Activities {
 			d.addRow("%s | %s | %d | %d | %d | %.1f | %.1f | %.200s", p.Name, a.Name, a.FinishedCount, a.FailedCount, a.UnfinishedCount,
-				a.LongestDuration.Seconds(), float64(a.ReceivedBytes)/1e6, strings.NewReplacer("\n", " ", "|", " ").Replace(a.FirstError))
+				a.LongestDuration.Seconds(), float64(a.ReceivedBytes)/1e6, cellReplacer.Replace(a.FirstError))
 		}
 	}
 }

@@ -189,7 +189,7 @@ func WritePlan(ctx context.Context, directory string, options PlanOptions) (*Pla
 		p.MeanCopyCount += float64(len(peerIndexes)) / float64(p.countVolumes())
 	}
 	var encodedHolders bytes.Buffer
-	clusterFile := &identity.ClusterFile{Key: crypt.NewKey(), Initialized: true, CoordinatorAddresses: p.listCoordinatorAddresses()}
+	clusterFile := &identity.ClusterFile{Key: crypt.NewKey(), Initialized: true, CoordinatorAddresses: p.listLinkAddresses(RoleCoordinator)}
 	err = errors.Join(
 		gob.NewEncoder(&encodedHolders).Encode(holders), os.WriteFile(p.getPath(holdersFileName), encodedHolders.Bytes(), 0o600),
 		clusterFile.Save(p.getPath(clusterFileName)), fsutil.WriteJSONAtomic(p.getPath(planFileName), p),

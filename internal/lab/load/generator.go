@@ -179,7 +179,7 @@ func (r *recorder) publishRead(read scheduledRead, result outcome, latency time.
 		r.options.OnRead(ReadResult{
 			Hash: read.file.hash, ScheduledTime: read.scheduled, Latency: latency, Deadline: r.options.computeDeadline(read.file.size),
 			HasFailed: result.cause != "" && result.cause != causeLate, IsMiss: result.cause != "",
-			Cause: result.cause, IsCacheHit: result.cacheHit,
+			Cause: result.cause, Detail: result.detail, IsCacheHit: result.cacheHit,
 		})
 	}
 }

@@ -92,9 +92,9 @@ type ReadResult struct {
 	HasFailed         bool
 	// IsMiss is set if the read has failed or is late.
 	IsMiss bool
-	// Cause is the key in Report.MissCauses, or empty.
-	Cause      string
-	IsCacheHit bool
+	// Cause is the key in Report.MissCauses, or empty. Detail has a failure's error or response.
+	Cause, Detail string
+	IsCacheHit    bool
 }
 
 // NewDefaultOptions returns the defaults of the load command.

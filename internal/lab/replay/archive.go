@@ -19,6 +19,8 @@ type Archive struct {
 	Index computed.IndexConfig
 	// Holders has the indexes of Warmup.Peers.
 	Holders computed.Holders
+	// GatewayAddresses replaces the directory's, which a lagging coordinator may give incomplete.
+	GatewayAddresses []string
 	// LostShare is the share of the peers that LosePeers ends.
 	LostShare float64
 	// LogDirectory, unless empty, receives the logs of the swarm's hosts.

@@ -68,12 +68,16 @@ func (r *Replay) startSlicePeers(ctx context.Context) (err error) {
 	if err := createDirectory(&r.options); err != nil {
 		return err
 	}
+	gatewayAddresses := directory.GatewayAddresses
+	if r.options.Archive != nil {
+		gatewayAddresses = r.options.Archive.GatewayAddresses
+	}
 	r.options.Logger.Info("starting peers", "peers", len(p.peers), "directory", r.options.Directory)
 	err = r.startCluster(localcluster.Options{
 		Directory: r.options.Directory, Executable: r.options.Executable, Peers: p.listPeerOptions(), Logger: r.options.Logger,
 		PeerDelay: r.options.PeerDelay, IgnoresDiskSize: true,
 	}, func(options localcluster.Options) (*localcluster.Cluster, error) {
-		return localcluster.StartPeers(ctx, options, r.servers.Authority, directory.GatewayAddresses)
+		return localcluster.StartPeers(ctx, options, r.servers.Authority, gatewayAddresses)
 	})
 	r.meter = &peerMeter{plan: p, cluster: r.cluster, client: r.servers.Client, pool: r.servers.Pool, getPeerID: r.servers.GetPeerID}
 	return err
