@@ -54,6 +54,15 @@ The servers have 16 GiB, or 17.2 GB, and report a lack of memory at 12.0 GB. The
 | The block cache, and 71 replicas' memory tables | 3.3 | Repair's buffers, during a mass repair | 2.1 |
 | **Sum** | **6.7 to 8.9** | **Sum** | **6.3 to 7.2** |
 
+One run checked the large terms with real processes, at `--memory-bytes` scaled alike. It had 33.4 million generated files without names, 200,000 volumes, and a mock of 30,000 peers. Both indexes were complete, and the status reported no lack of memory.
+
+| | Scale | Budget | Live heap | Required budget | Peak resident |
+| --- | --- | --- | --- | --- | --- |
+| A coordinator that leads 7 shards, and follows none | A half | 8.6 GB | 3.8 GB | 5.6 GB | 6.8 GB |
+| A gateway with all their locations, at 19.9 bytes a file | 22% | 3.8 GB | 0.8 GB | 2.0 GB | 1.5 GB |
+
+The followed replicas would add about 0.7 GB to that coordinator. With one slot of the background class, which also sent the log store's snapshots and the locations, its file index was complete after 144 s. No run has had 400 million files, or six such coordinators.
+
 ## The change feed
 
 A million entries a shard lasted 5.8 days at the archive's rate with 84 shards, where the manual promised 30. Catalog version 6 keeps 32 million, which lasts 30 days with 16 shards, or at 1,000 uploads a second with 84.
