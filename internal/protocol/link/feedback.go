@@ -152,7 +152,7 @@ func (u *Uplink) startProbe(share *uplinkShare, now time.Time) marker {
 	return marker{SentAt: now}
 }
 
-func (u *Uplink) finishMarker(share *uplinkShare, sample marker, timestamp time.Duration, now time.Time) {
+func (u *Uplink) finishMarker(share *uplinkShare, socket net.Conn, sample marker, timestamp time.Duration, now time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	share.unacknowledgedBytes -= sample.ByteCount
@@ -166,6 +166,9 @@ func (u *Uplink) finishMarker(share *uplinkShare, sample marker, timestamp time.
 	switch {
 	case share.path.IsLocal():
 	case share.hasValidBase:
+		if share.path.LeavesHost && u.controller.IsAmbiguous(sample) {
+			sample.SeparateKernelWait(readRoundTrip(socket))
+		}
 		u.controller.AddSample(sample, now)
 	default:
 		share.hasValidBase = !u.controller.IsCongested(now)

@@ -98,5 +98,5 @@ func (c *Conn) finishMarkerLocked(callID uint32, answer Response) {
 	if len(answer.Header) == timestampSize {
 		timestamp = time.Duration(binary.BigEndian.Uint64(answer.Header))
 	}
-	c.options.Uplink.finishMarker(&c.share, sent, timestamp, time.Now())
+	c.options.Uplink.finishMarker(&c.share, c.transport.Conn, sent, timestamp, time.Now())
 }

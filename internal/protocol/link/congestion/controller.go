@@ -119,6 +119,13 @@ func (c *Controller) GetRate(now time.Time) float64 {
 	return c.capacity * c.gain
 }
 
+// IsAmbiguous reports whether the controller may have to ignore a sample's delay, because a wait in the kernel could explain
+// it. On a slow link of known capacity, it lowers the rate for either.
+func (c *Controller) IsAmbiguous(sample Sample) bool {
+	capacity, isSaturated := c.GetCapacity()
+	return sample.MayIncludeKernelWait && sample.Delay >= mildDelay && (capacity >= FastRate || !isSaturated)
+}
+
 // AddSample updates the rate with a sample that arrived at now.
 func (c *Controller) AddSample(sample Sample, now time.Time) {
 	if now.Sub(c.sampledAt) > feedbackTimeout {
@@ -128,7 +135,7 @@ func (c *Controller) AddSample(sample Sample, now time.Time) {
 	if restored := restoreShare * c.formerCapacity; restored > c.capacity*c.gain/cruiseGain && now.Sub(c.congestedAt) > restoreDelay {
 		c.capacity, c.gain = restored, cruiseGain
 	}
-	if c.sampledAt = now; sample.Delay < severeDelay+c.getPacketAllowance() {
+	if c.sampledAt = now; sample.getQueueDelay() < severeDelay+c.getPacketAllowance() {
 		c.hasSeenEmptyQueue = true
 	}
 	c.shaper.addSample(sample, c.capacity)

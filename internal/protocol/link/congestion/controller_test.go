@@ -25,7 +25,9 @@ type modem struct {
 	offeredRate float64
 	// drawExtraDelay, if set, returns a delay that does not depend on the sender.
 	drawExtraDelay func() time.Duration
-	pending        []Sample
+	// tcpRoundTrip, if not 0, makes every sample one of a busy connection, whose TCP measures this plus the modem's queue.
+	tcpRoundTrip time.Duration
+	pending      []Sample
 }
 
 // drawModem returns a link whose capacity the controller has measured.
@@ -64,7 +66,11 @@ func (m *modem) simulateSending(duration time.Duration) (utilization float64, de
 		if delays = append(delays, delay); m.drawExtraDelay != nil {
 			delay += m.drawExtraDelay()
 		}
-		m.pending = append(m.pending, Sample{SentAt: m.now, Delay: delay, BaseRoundTrip: m.roundTrip, ByteCount: int(rate * modelStep.Seconds()), FollowsIdle: isIdle})
+		sample := Sample{SentAt: m.now, Delay: delay, BaseRoundTrip: m.roundTrip, ByteCount: int(rate * modelStep.Seconds()), FollowsIdle: isIdle}
+		if sample.MayIncludeKernelWait = m.tcpRoundTrip > 0; m.controller.IsAmbiguous(sample) {
+			sample.SeparateKernelWait(m.tcpRoundTrip+delays[len(delays)-1], m.tcpRoundTrip)
+		}
+		m.pending = append(m.pending, sample)
 	}
 	slices.Sort(delays)
 	return utilization, delays[len(delays)*95/100]
@@ -159,6 +165,24 @@ func TestShaperBucketIsNotTakenForCapacity(t *testing.T) {
 		m.simulateSending(time.Minute)
 		m.requireSending(t, time.Minute, 0.9, 30*time.Millisecond)
 	})
+}
+
+func TestFastLinkWithoutIdleConnectionKeepsShortQueue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := drawUnusedModem(t)
+		m.capacity, m.tcpRoundTrip = max(m.capacity, 2*FastRate), m.roundTrip
+		m.simulateSending(10 * time.Second)
+		m.requireSending(t, 30*time.Second, 0.9, 30*time.Millisecond)
+	})
+}
+
+func TestRoundTripOfNearbyProxyHidesNoQueue(t *testing.T) {
+	for _, least := range []time.Duration{0, 300 * time.Microsecond} {
+		sample := Sample{Delay: 100 * time.Millisecond, BaseRoundTrip: 40 * time.Millisecond, MayIncludeKernelWait: true}
+		if sample.SeparateKernelWait(least, least); sample.getQueueDelay() != sample.Delay || !sample.MayIncludeKernelWait {
+			t.Errorf("sample is %+v after a TCP round trip of %v; expected no change", sample, least)
+		}
+	}
 }
 
 func TestSchedulingNoiseDoesNotThrottle(t *testing.T) {

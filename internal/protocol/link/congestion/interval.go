@@ -14,6 +14,8 @@ type Sample struct {
 	// Delay is an upper bound of the time that the marker spent in the modem's queue.
 	Delay         time.Duration
 	BaseRoundTrip time.Duration
+	// kernelWait is the part of Delay that is known to have passed before the marker left the host.
+	kernelWait time.Duration
 	// ByteCount is the bytes between the connection's previous marker and this one. It is 0 for a probe.
 	ByteCount int
 	// MayIncludeKernelWait is set if the marker may have waited for TCP's congestion window. In slow start, it probably has.
@@ -21,6 +23,16 @@ type Sample struct {
 	// FollowsIdle is set if the sender had nothing to send before these bytes.
 	FollowsIdle bool
 }
+
+// SeparateKernelWait bounds the modem's part of the delay with TCP's own round trips, which omit the wait for its window.
+// It ignores unknown ones, and those of a connection that ends at a proxy before the modem.
+func (s *Sample) SeparateKernelWait(smoothed, least time.Duration) {
+	if least > 0 && least <= smoothed && 2*least+maxLocalRoundTrip >= s.BaseRoundTrip {
+		s.kernelWait, s.MayIncludeKernelWait = max(s.Delay-(smoothed-least), 0), false
+	}
+}
+
+func (s *Sample) getQueueDelay() time.Duration { return s.Delay - s.kernelWait }
 
 // interval aggregates consecutive samples of all connections.
 type interval struct {
@@ -43,11 +55,12 @@ type interval struct {
 type progress struct{ sentAt, departedAt time.Time }
 
 func (i *interval) addSample(sample Sample, now time.Time) {
+	delay := sample.getQueueDelay()
 	if i.sampleCount++; i.sampleCount == 1 {
-		i.startedAt, i.delay = now, sample.Delay
+		i.startedAt, i.delay = now, delay
 	}
-	i.delay, i.baseRoundTrip = min(i.delay, sample.Delay), max(i.baseRoundTrip, sample.BaseRoundTrip)
-	i.maxDelay = max(i.maxDelay, sample.Delay)
+	i.delay, i.baseRoundTrip = min(i.delay, delay), max(i.baseRoundTrip, sample.BaseRoundTrip)
+	i.maxDelay = max(i.maxDelay, delay)
 	i.hasDirectSample = i.hasDirectSample || !sample.MayIncludeKernelWait
 	i.hasSteadySample = i.hasSteadySample || !sample.IsInSlowStart
 	if sample.ByteCount == 0 {
