@@ -167,3 +167,26 @@ func TestJobsWithSharedDestinationsEndInFullBuffers(t *testing.T) {
 		jobs.Wait()
 	})
 }
+
+// Each destination's reservations here belong to parts that wait for busy sources.
+func TestDestinationOfManyJobsDoesNotLag(t *testing.T) {
+	const sourceCount, jobCount = 3, 24
+	runSimulation(t, sourceCount+1+jobCount, withoutCache, func(t *testing.T, c *mockCluster, g *Gateway) {
+		var jobs sync.WaitGroup
+		for index := range uint64(jobCount) {
+			sourceID := 1 + index%sourceCount
+			file := c.addFile(1+index, 3*peerwrite.PartBytes, sourceID)
+			c.peers[sourceID-1].uplink.Store(fanOutUplink / 4)
+			jobs.Go(func() {
+				response, err := g.copier.CopyFiles(t.Context(), &wire.CopyFilesRequest{
+					VolumeId: mockVolumeID, Files: []*wire.FileEntry{file.entry}, SourcePeerIds: []uint64{sourceID}, DestinationPeerId: sourceCount + 1,
+					ExtraDestinations: []*wire.ExtraDestination{{PeerId: sourceCount + 2 + index}},
+				})
+				if err != nil || response.Failure+response.ExtraResults[0].Failure != "" {
+					t.Errorf("job %d returned %v, %v; expected no failure", index, response, err)
+				}
+			})
+		}
+		jobs.Wait()
+	})
+}

@@ -147,8 +147,10 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 			return err
 		}
 		job.attempted = job.attempted.Union(batch)
-		copiedBefore := job.copied
-		err = c.copyNeededBatch(batchContext, job, files)
+		copiedBefore, start := job.copied, time.Now()
+		if err = c.copyNeededBatch(batchContext, job, files); err == nil && job.isPlannedRepair && job.urgency.batchUrgency == policy.UrgencyRoutine {
+			c.leaveBusySource(job, volume, sumSealedSizes(files), time.Since(start))
+		}
 		if job.urgency.endBatch(); err != nil && job.destination.PeerID != 0 {
 			c.slots.noteRestoredWrites(job, batch.Subtract(job.copied))
 		}
@@ -161,7 +163,7 @@ func (c *copier) runCopyJob(ctx context.Context, job *copyJob) (firstFailure err
 			if job.isPlannedRepair && !job.copied.IsEmpty() {
 				return firstFailure
 			}
-			c.rotateSources(job, volume, remaining)
+			c.rotateSources(job, volume, remaining, 0)
 			attempt = 0
 		case err == nil || job.copied != copiedBefore || errors.Is(err, errBatchPreempted):
 			attempt = 0

@@ -136,6 +136,8 @@ type mockPeer struct {
 	// uplink, if not 0, is the bytes per second that the peer reports, and at which it is a source.
 	uplink      int64
 	hidesUplink bool
+	// queueTime is added to each batch from the peer, for the transfers of other shards.
+	queueTime time.Duration
 	// downlink, if not 0, is the bytes per second at which the peer is a destination.
 	downlink int64
 	// hidesCopies makes the peer deny its copies in every answer, although it keeps them and applies requests.
@@ -713,6 +715,7 @@ func (n *mockNetwork) copyFiles(ctx context.Context, request *wire.CopyFilesRequ
 	}
 	duration := mockBatchTime
 	n.withLock(func() {
+		duration += n.peers[request.SourcePeerIds[0]-1].queueTime
 		for _, file := range request.Files {
 			if destinationID := request.DestinationPeerId; destinationID != 0 && n.peers[destinationID-1].downlink > 0 {
 				duration += time.Duration(file.SealedSize) * time.Second / time.Duration(n.peers[destinationID-1].downlink)

@@ -73,9 +73,7 @@ func (t *transferScheduler) computeLingerTime(work *volumeWork) time.Duration {
 	if !slices.ContainsFunc(work.repair.listJobs(), func(job *copyJob) bool { return job.hasResumableBatch.Load() }) {
 		return maxLingerTime
 	}
-	spec := t.index.peers[work.repairSourceID].Spec
-	declared, measured := spec.GetUplinkBytesPerSecond(), spec.GetMeasuredUplinkBytesPerSecond()
-	if rate := min(cmp.Or(declared, measured), cmp.Or(measured, declared)); rate > 0 {
+	if rate := getUplinkRate(t.index.peers[work.repairSourceID].Spec); rate > 0 {
 		return min(max(lingerBytes*time.Second/time.Duration(rate), minLingerTime), maxLingerTime)
 	}
 	return minLingerTime

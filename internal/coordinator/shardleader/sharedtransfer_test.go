@@ -27,7 +27,8 @@ func (s *simulation) uploadBatchedVolume() (files []*simulatedFile, holderIDs []
 	time.Sleep(time.Second)
 	files = s.uploadFiles(batchFileCount, batchFileSize)
 	s.require(s.deleteFile(filler))
-	time.Sleep(policyHour)
+	// An audit begins at each sweep. One that found a lost file before the inventories would give that file a repair of its own.
+	time.Sleep(policyHour + sweepInterval/2)
 	if slices.ContainsFunc(files, func(file *simulatedFile) bool { return file.volumeID != files[0].volumeID }) {
 		s.t.Fatal("the files are in several volumes")
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/policy"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 )
@@ -112,17 +111,6 @@ func (j *copyJob) getKeptFreeShare() float64 {
 		return policy.UrgencyRoutine.GetKeptFreeShare(false)
 	}
 	return j.urgency.batchUrgency.GetKeptFreeShare(j.isReserveExpired)
-}
-
-// rotateSources follows a deferred batch. It puts the next source first, if that serves all of files.
-func (c *copier) rotateSources(job *copyJob, volume *catalog.Volume, files seqset.Set) {
-	for index, peerID := range job.sourcePeerIDs {
-		holder := volume.FindPeer(peerID)
-		if index > 0 && holder != nil && c.getClass(holder).includes(classServing) && files.Subtract(volume.ListCopies(holder)).IsEmpty() {
-			job.sourcePeerIDs = slices.Concat(job.sourcePeerIDs[index:], job.sourcePeerIDs[:index])
-			return
-		}
-	}
 }
 
 // updateUrgency follows each assessment of a volume that has work. The planner must be locked.

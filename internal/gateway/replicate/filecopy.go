@@ -140,30 +140,43 @@ func (f *fileCopy) copyPart(ctx context.Context, index int64) error {
 	if err := f.job.waitForRateLimit(ctx, length); err != nil {
 		return err
 	}
-	// The first destination that has not failed admits the part. dropLaggingDestinations bounds the waits for the others.
-	for _, write := range f.listLackingWrites(index) {
-		var reservation *health.CopyReservation
-		err := write.waitFor(ctx, func(ctx context.Context) (err error) {
-			source := f.job.copier.config.Health.GetPeer(f.job.getFirstSource())
-			reservation, err = write.peer.ReserveCopyBacklog(ctx, source, length, f.file.progress)
-			return err
-		})
-		if err == nil {
-			err = f.copyAdmittedPart(ctx, index, write, reservation)
-			if reservation.Release(); err != nil {
-				return err
-			}
-			break
-		}
-		if ctx.Err() != nil {
+	if admitting, reservation := f.reserveAnyDestination(ctx, index); admitting != nil {
+		err := f.copyAdmittedPart(ctx, index, admitting, reservation)
+		if reservation.Release(); err != nil {
 			return err
 		}
-		write.recordFailure(err)
+	} else if err := ctx.Err(); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(f.writes, func(write *fileWrite) bool { return write.failure.Load() == nil }) {
 		return errNoDestination
 	}
 	return nil
+}
+
+// reserveAnyDestination waits until one of the destinations that lack a part has room for it. A wait for a particular one would
+// count as its lag, although its reservations may only be waiting for their sources. It returns nil once ctx or all of them have ended.
+func (f *fileCopy) reserveAnyDestination(ctx context.Context, index int64) (admitting *fileWrite, reservation *health.CopyReservation) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source := f.job.copier.config.Health.GetPeer(f.job.getFirstSource())
+	var isAdmitted atomic.Bool
+	runForEach(f.listLackingWrites(index), func(write *fileWrite) {
+		err := write.waitFor(ctx, func(ctx context.Context) error {
+			granted, err := write.peer.ReserveCopyBacklog(ctx, source, f.file.getPartLength(index), f.file.progress)
+			if err != nil || !isAdmitted.CompareAndSwap(false, true) {
+				granted.Release()
+				return err
+			}
+			admitting, reservation = write, granted
+			cancel()
+			return nil
+		})
+		if ctx.Err() == nil {
+			write.recordFailure(err)
+		}
+	})
+	return admitting, reservation
 }
 
 // copyAdmittedPart reads and appends a part that has a reservation at the destination of admitting.
