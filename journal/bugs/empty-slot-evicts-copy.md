@@ -45,7 +45,7 @@ it expired A, reserved D's slots, and got no answer. A's return made four slots,
 That is the first row of the table above. The earlier choice said that the eviction breaks no promise, but it takes a file below the three churn groups of its acknowledgement, and leaves it no slot for a repair.
 An unconfirmed removal had the same effect in *both* of its histories: the leader evicted a second copy, and the first holder removed its own at its return.
 
-**Fix.** A copy is evicted for an excess only if the copies *on record* that remain fill the limit or span three churn groups. Any other slot still blocks writes.
+**Fix.** A copy is evicted for an excess only if the copies *on record* that remain fill the limit, or are at least three and keep the file's churn groups, up to three. Any other slot still blocks writes.
 
 | Rule | Copies left by an empty slot | Copy limit with a filled slot |
 | --- | --- | --- |
@@ -53,8 +53,11 @@ An unconfirmed removal had the same effect in *both* of its histories: the leade
 | No unconfirmed slot counts | The limit | Broken in at least 10 of 100 simulated seeds |
 | It counts only above three groups (chosen) | Three groups | Holds unless the file would keep fewer than three groups on record |
 
-**Cost.** In that last case the file is over the limit until the unconfirmed holder returns or expires. With the default limit of 12, it takes ten unconfirmed slots, or a file in too few groups.
+**Cost.** In that last case the file is over the limit until the unconfirmed holder returns or expires. With the default limit of 12, it takes ten unconfirmed slots, or that each reachable copy is alone in one of three groups.
 The holder must stop between its sync and its answer, whereas the empty slot needs only a departure that the leader has yet to see.
 
 **Tests.** `TestSlotOfInterruptedRepairLeavesThreeGroups` and `TestUnconfirmedRemovalOfSurplusCopyLeavesThreeGroups` fail without the fix; they replace two that accepted the loss of a copy.
 The four tests of a filled slot required the eviction at a limit of 3. They now require it at a limit of 4, and at 3 that the excess ends with the holder's return.
+
+The first version required three groups even of a file that had two, and so kept ten copies at a limit of nine; `TestUnconfirmedCopyCountsTowardLimitOfFileInTwoGroups` covers that.
+That, and the cost above, broke the random fault simulation's copy limit in 2 of 150 new seeds, whose network loses one answer in forty. Its oracle now allows exactly that cost. The promise checker has no such exemption.

@@ -132,7 +132,7 @@ func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSl
 		return isDuplicateCopy(table, slot, others)
 	}
 	if !j.isForUpload {
-		if slot.hasCopy && !j.isForRepair && !j.leavesEnoughCopies(table, others) {
+		if slot.hasCopy && !j.isForRepair && !j.leavesEnoughCopies(table, slots, others) {
 			return false
 		}
 		return !slot.isReadable || len(filterSlots(slots, fileSlot.mayBeFilled)) > j.slotCount
@@ -141,12 +141,13 @@ func (j *trimJob) canEvict(table *peertable.Table, slots []fileSlot, slot fileSl
 	return keepsTargets && (!slot.hasCopy || j.canReplaceCopy(table, slot, slots, others))
 }
 
-// leavesEnoughCopies reports whether the copies on record in remaining fill the limit, or span three churn groups.
-// Any other slot may be empty, as after an unconfirmed write or removal, so it cannot replace a copy.
-func (j *trimJob) leavesEnoughCopies(table *peertable.Table, remaining []fileSlot) bool {
+// leavesEnoughCopies reports whether the copies on record in remaining fill the limit, or are three that keep the churn groups
+// of slots, up to three. Any other slot may be empty, as after an unconfirmed write or removal, so it cannot replace a copy.
+func (j *trimJob) leavesEnoughCopies(table *peertable.Table, slots, remaining []fileSlot) bool {
 	hasCopy := func(slot fileSlot) bool { return slot.hasCopy }
-	return len(filterSlots(remaining, hasCopy)) >= j.slotCount ||
-		countSlotGroups(table, remaining, hasCopy) == wire.AcknowledgementGroups
+	copyCount := len(filterSlots(remaining, hasCopy))
+	return copyCount >= j.slotCount ||
+		copyCount >= wire.AcknowledgementGroups && countSlotGroups(table, remaining, hasCopy) == countSlotGroups(table, slots, hasCopy)
 }
 
 // isDuplicateCopy reports whether others has three readable copies, and one of them stays and is in the churn group of slot's.

@@ -46,16 +46,21 @@ func (s *simulation) requireUncertainSlotKeepsThreeGroups(file *simulatedFile) {
 	s.requireReadable(s.settings.GetCopyLimit(), file)
 }
 
+// raiseFloorToTarget also restarts the peer table and the leader.
+func (s *simulation) raiseFloorToTarget() {
+	s.stopLeader()
+	s.stopPeerTable()
+	s.settings.Floor = s.settings.Target
+	s.startPeerTable()
+	s.startLeader()
+}
+
 // runAtLowLimits runs a test at the copy limits of 3 and 4, with an equal floor. Only the second has a copy beyond three churn groups.
 func runAtLowLimits(t *testing.T, run func(s *simulation, copyLimit int)) {
 	for _, copyLimit := range []int{3, 4} {
 		t.Run(fmt.Sprint("limit ", copyLimit), func(t *testing.T) {
 			runSimulation(t, layout{12, 12, uint32(copyLimit), 0}, func(s *simulation) {
-				s.stopLeader()
-				s.stopPeerTable()
-				s.settings.Floor = s.settings.Target
-				s.startPeerTable()
-				s.startLeader()
+				s.raiseFloorToTarget()
 				run(s, copyLimit)
 			})
 		})
@@ -165,6 +170,25 @@ func TestSlotOfUnconfirmedRepairCountsTowardLimit(t *testing.T) {
 		if copies := s.listDiskCopies(file); len(copies) != copyLimit+1 || !slices.Contains(copies, holderIDs[1]) {
 			s.t.Fatalf("the peers %v have copies; expected %d, including peer %d", copies, copyLimit+1, holderIDs[1])
 		}
+		s.setOnline(true, holderIDs[0])
+		s.requireLimitBesideUnconfirmedCopy(file, holderIDs[1])
+	})
+}
+
+func TestUnconfirmedCopyCountsTowardLimitOfFileInTwoGroups(t *testing.T) {
+	runSimulation(t, layout{12, 3, 4, 0}, func(s *simulation) {
+		var losesAnswer atomic.Bool
+		s.configureTerm = func(_ context.Context, config *Config) {
+			config.Network = copyLosingNetwork{config.Network, s, &losesAnswer}
+		}
+		s.raiseFloorToTarget()
+		file, holderIDs := s.replaceExpiredHolder()
+		losesAnswer.Store(true)
+		s.loseFile(true, file, holderIDs[1])
+		s.waitForCondition("a repair loses its answer", 5*policyDay, func() bool { return !losesAnswer.Load() })
+		s.editPeers(func(peer *mockPeer) {
+			peer.spec.TimeZoneMinutes, peer.spec.Network = new(int32(0)), fmt.Sprint("network", peer.id%2)
+		}, s.listPeers(func(*mockPeer) bool { return true })...)
 		s.setOnline(true, holderIDs[0])
 		s.requireLimitBesideUnconfirmedCopy(file, holderIDs[1])
 	})

@@ -101,7 +101,8 @@ func (d *disk) confirmsRemoval(key generationKey) bool {
 
 type violation struct{ rule, message string }
 
-// oracle checks the promises from the mock disks and the clients' results. Committed slots only justify refusals.
+// oracle checks the promises from the mock disks and the clients' results. Committed slots only justify refusals, and
+// records only dependsOnUnconfirmedCopy.
 // Service time is time during which a peer is connected, and a leader has a quorum and can observe it.
 // All methods require mockNetwork.mutex.
 type oracle struct {
@@ -111,6 +112,8 @@ type oracle struct {
 	disks     []*disk
 	contents  []*content
 	owners    map[generationKey]*content
+	// isRecorded reports whether the catalog has a copy on record.
+	isRecorded func(*diskCopy) bool
 	// events ends with firstViolation, if there is one.
 	events         []string
 	firstViolation *violation
@@ -287,6 +290,9 @@ func (o *oracle) advanceTime(isServing bool) {
 			} else if !hasOtherCopy {
 				stored.rejoinTime = 0
 				o.counts["ticks with a sole returning copy"]++
+			} else if o.dependsOnUnconfirmedCopy(file) {
+				stored.rejoinTime = 0
+				o.counts["ticks with an unconfirmed copy"]++
 			} else if stored.rejoinTime += oracleInterval; stored.rejoinTime >= reconcileTimeout {
 				stored.isCounted = true
 				o.counts["returning copies kept"]++
@@ -295,6 +301,28 @@ func (o *oracle) advanceTime(isServing bool) {
 		}
 		o.checkCopyLimit(file)
 	}
+}
+
+// dependsOnUnconfirmedCopy reports whether file is over the limit only by copies that no leader can tell from empty slots, and
+// each removal would otherwise leave fewer than three copies, or cost one of three churn groups.
+func (o *oracle) dependsOnUnconfirmedCopy(file *content) bool {
+	confirmed := slices.DeleteFunc(slices.Clone(file.copies), func(stored *diskCopy) bool {
+		hasExpired := !stored.isCounted && !stored.disk.isOnline
+		return hasExpired || !stored.disk.confirmsRemoval(stored.generationKey) && !o.isRecorded(stored)
+	})
+	countGroupsWithout := func(removed *diskCopy) int {
+		groups := map[string]bool{}
+		for _, stored := range confirmed {
+			if stored != removed {
+				groups[stored.disk.spec.Network] = true
+			}
+		}
+		return min(len(groups), requiredGroupCount)
+	}
+	presentCount := countCopiesIf(file, func(stored *diskCopy) bool { return stored.isCounted || stored.disk.isOnline })
+	return presentCount > o.copyLimit && len(confirmed) <= o.copyLimit && !slices.ContainsFunc(confirmed, func(stored *diskCopy) bool {
+		return stored.disk.confirmsRemoval(stored.generationKey) && len(confirmed) > requiredGroupCount && countGroupsWithout(stored) == countGroupsWithout(nil)
+	})
 }
 
 // countSyncedGroups counts the churn groups that have a generation, or lost it to a disk fault after uploadStart.

@@ -96,6 +96,14 @@ func simulateFaults(t *testing.T, seed uint64, run func(*faultRun)) {
 	runSimulation(t, cluster, func(s *simulation) {
 		r := &faultRun{simulation: s, seed: seed, cluster: cluster, returnTimes: make([]time.Time, cluster.peerCount)}
 		r.oracle = newOracle(s.mockNetwork, int(cluster.target+cluster.spare))
+		r.oracle.isRecorded = func(stored *diskCopy) bool {
+			volume := s.group.shard.GetVolume(stored.volumeID)
+			if volume == nil {
+				return false
+			}
+			holder := volume.FindPeer(stored.disk.id)
+			return holder != nil && volume.ListCopies(holder).Contains(stored.generation)
+		}
 		random := rand.New(rand.NewPCG(seed, 0))
 		for index := range contentCount {
 			fileID := sha256.Sum256(fmt.Append(nil, index))
