@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/selwyn-commons/holdfast/internal/base/pebbleutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
@@ -18,28 +17,11 @@ const deleteLogLength = 1 << 16
 
 func makeFileKey(fileID []byte) []byte { return slices.Concat([]byte{prefixFile}, fileID) }
 
-func makeReferenceKey(fileID, reference []byte) []byte {
-	return slices.Concat([]byte{prefixReference}, fileID, reference)
-}
-
 // ReadFile returns a file's record. The state of unknown content is FileRecord_STATE_UNSPECIFIED.
 func ReadFile(reader pebble.Reader, fileID []byte) (*catalogpb.FileRecord, error) {
 	file := &catalogpb.FileRecord{}
 	_, err := readRecord(reader, makeFileKey(fileID), file)
 	return file, err
-}
-
-// ReadOldestReferences returns the oldest of a file's references of names, at most limit of them.
-func ReadOldestReferences(reader pebble.Reader, fileID []byte, limit int) (references [][]byte, err error) {
-	prefix := makeReferenceKey(fileID, nil)
-	iterator, err := pebbleutil.NewIterator(reader, makePrefixBounds(prefix))
-	if err != nil {
-		return nil, err
-	}
-	for isValid := iterator.First(); isValid && len(references) < limit; isValid = iterator.Next() {
-		references = append(references, slices.Clone(iterator.Key()[len(prefix):]))
-	}
-	return references, iterator.Close()
 }
 
 // HasGeneration reports whether a file record is pending or committed.
@@ -252,26 +234,6 @@ func (t *shardTransaction) commitUpload(command *catalogpb.CommitUpload) Result 
 	return Result{File: file, Changed: created && replaced == nil}
 }
 
-// addReference acknowledges a file without an upload, so one holder with a copy suffices.
-func (t *shardTransaction) addReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
-	t.markAcknowledged(file)
-	t.writeReference(fileID, file, reference)
-}
-
-func (t *shardTransaction) writeReference(fileID []byte, file *catalogpb.FileRecord, reference []byte) {
-	if len(reference) == 0 {
-		file.HasHashReference = true
-		return
-	}
-	// A new file needs no read, which in a large shard goes to the disk.
-	if key := makeReferenceKey(fileID, reference); file.NameReferenceCount == 0 || !t.read(key, &wire.Empty{}) {
-		file.NameReferenceCount++
-		file.ReferenceVersion++
-		t.trackReference(fileID, reference)
-		t.write(key, &wire.Empty{})
-	}
-}
-
 func (t *shardTransaction) abortUpload(command *catalogpb.AbortUpload) {
 	if volume := t.getVolume(command.VolumeId); volume != nil && volume.Pending.Contains(command.Generation) {
 		fileID := t.readManifestEntry(command.VolumeId, command.Generation).FileId
@@ -285,50 +247,6 @@ func (t *shardTransaction) abortUpload(command *catalogpb.AbortUpload) {
 			t.recoverUnconfirmedCopy(fileID)
 		}
 	}
-}
-
-func (t *shardTransaction) removeReference(command *catalogpb.RemoveReference) Result {
-	file := t.readFile(command.FileId)
-	if t.mayBeReplacedByRecovery(command, file) {
-		return reject(link.CodeAborted, "recovery may have replaced generation %d of the file", command.Expected.Generation)
-	}
-	t.recordRemovedReference(command.Reference)
-	if file.State != catalogpb.FileRecord_STATE_COMMITTED {
-		t.removeDanglingReference(command.FileId, command.Reference)
-		t.recordAbsentDelete(command, file)
-		return Result{}
-	}
-	if expected := command.Expected; expected != nil {
-		if expected.VolumeId != file.VolumeId || expected.Generation != file.Generation {
-			return Result{}
-		}
-		// A file with names is refused at once, however often they change.
-		if expected.ReferenceVersion != file.ReferenceVersion && (file.NameReferenceCount == 0 || !t.hasCatalogVersion5()) {
-			return reject(link.CodeAborted, "the file was uploaded again or its names changed since version %d", expected.ReferenceVersion)
-		}
-	}
-	if len(command.Reference) == 0 {
-		if file.NameReferenceCount > 0 {
-			return reject(link.CodeConflict, "%d names refer to the file; delete them first", file.NameReferenceCount)
-		}
-		file.HasHashReference = false
-	} else {
-		key := makeReferenceKey(command.FileId, command.Reference)
-		if !t.read(key, &wire.Empty{}) {
-			return Result{}
-		}
-		t.remove(key)
-		t.pinIfInherited(file)
-		file.NameReferenceCount--
-		file.ReferenceVersion++
-	}
-	if file.HasHashReference || file.NameReferenceCount > 0 {
-		t.write(makeFileKey(command.FileId), file)
-		return Result{Changed: true}
-	}
-	t.recordClientDelete(command, file)
-	t.deleteFile(command.FileId, file)
-	return Result{Changed: true}
 }
 
 // deleteFile deletes a committed file that has no reference, and logs the delete for gateways.

@@ -146,33 +146,6 @@ func (t *shardTransaction) pinFile(fileID []byte) {
 	}
 }
 
-// pinIfNameIsLost keeps the file of an unconfirmed reference from before the restore. The sweep finds no name for the
-// reference, but the name may have been acknowledged after the backup.
-func (t *shardTransaction) pinIfNameIsLost(entry *wire.FileReference) {
-	if wire.GetReferenceTime(entry.Reference) < t.meta.RestoreTimeMs && t.read(makeUnconfirmedKey(entry.Reference), &wire.FileReference{}) {
-		t.pinFile(entry.FileId)
-	}
-}
-
-// FindMissingReferences returns those of references that no committed file has.
-func FindMissingReferences(reader pebble.Reader, references []*wire.FileReference) (missing []*wire.MissingReference, err error) {
-	for index, entry := range references {
-		found, err := readRecord(reader, makeReferenceKey(entry.FileId, entry.Reference), &wire.Empty{})
-		if err != nil {
-			return nil, err
-		}
-		if found {
-			continue
-		}
-		file, err := ReadFile(reader, entry.FileId)
-		if err != nil {
-			return nil, err
-		}
-		missing = append(missing, &wire.MissingReference{Index: uint32(index), HasFile: file.State == catalogpb.FileRecord_STATE_COMMITTED})
-	}
-	return missing, nil
-}
-
 // restoreVolume cancels the work that was in progress in the rolled-back state, whose outcome only the peers know.
 func (t *shardTransaction) restoreVolume(volume *Volume) {
 	released := volume.Pending

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -17,24 +16,13 @@ import (
 const (
 	prefixAbortTime = 'T' // -> the time in ms before which operation IDs are refused
 	prefixOutcome   = 'X' // operation ID -> wire.NameResult, for IDs that are not refused yet
-	prefixNamed     = 'N' // reference -> empty, while an object, retained version or part of this shard uses it
-	prefixRemoved   = 'b' // reference -> empty; the tombstone of a file's reference that is not older than the abort time
 )
 
 func makeIDKey(prefix byte, id []byte) []byte { return slices.Concat([]byte{prefix}, id) }
 
-func makeUnconfirmedKey(reference []byte) []byte {
-	return makeIDKey(byte(wire.NameTable_NAME_TABLE_UNCONFIRMED), reference)
-}
-
-func makeReleasedKey(reference []byte) []byte {
-	return makeIDKey(byte(wire.NameTable_NAME_TABLE_RELEASED), reference)
-}
-
-func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
-	result, isNewReference, sourceMs := &wire.NameResult{}, command.GetIsNewReference(), command.GetSourceReferenceMs()
-	isAttachment := command.GetIsAttachment()
-	switch command := command.GetCommand().(type) {
+func (t *shardTransaction) applyNameCommand(outer *wire.NameCommand) Result {
+	result := &wire.NameResult{}
+	switch command := outer.GetCommand().(type) {
 	case *wire.NameCommand_SetBucket:
 		result = t.setBucketOnce(command.SetBucket)
 	case *wire.NameCommand_ChangeName:
@@ -47,24 +35,7 @@ func (t *shardTransaction) applyNameCommand(command *wire.NameCommand) Result {
 		}
 		result = t.changeNameOnce(command.ChangeName)
 	case *wire.NameCommand_AddReference:
-		fileID, reference := command.AddReference.FileId, command.AddReference.Reference
-		if len(reference) != wire.ReferenceSize {
-			return reject(link.CodeInvalid, "reference has %d bytes; expected %d", len(reference), wire.ReferenceSize)
-		}
-		switch file := t.readFile(fileID); {
-		case file.State != catalogpb.FileRecord_STATE_COMMITTED:
-			result.Status = wire.NameResult_STATUS_NO_FILE
-		case isNewReference && t.isReferenceRemoved(reference):
-			result.Status = wire.NameResult_STATUS_EXPIRED
-		// The name of an upload that has followed the delete is none of its versions. The delete has removed any earlier hash reference.
-		case isDeferredByDelete(file, wire.GetReferenceTime(reference)) &&
-			(!file.IsUploadedAfterDelete || sourceMs <= file.DeleteBegunMs && (!isAttachment || !file.HasHashReference)):
-			result.Status = wire.NameResult_STATUS_FILE_DELETING
-		default:
-			t.addReference(fileID, file, reference)
-			t.write(makeFileKey(fileID), file)
-			result.ReferencedGeneration = t.describeFinalGeneration(file)
-		}
+		return t.addNameReference(outer)
 	case *wire.NameCommand_AbortReferences:
 		result.References = t.abortReferences(command.AbortReferences)
 	case *wire.NameCommand_SettleReferences:
@@ -153,11 +124,6 @@ func (t *shardTransaction) scanNames(prefix []byte, limit uint32) *wire.ScanName
 	return page
 }
 
-// isAborted reports whether a cancellation, a delete or a sweep may have removed a reference or a share that has had no name.
-func (t *shardTransaction) isAborted(reference []byte) bool {
-	return wire.GetReferenceTime(reference) < t.readAbortTime() || t.read(makeIDKey(prefixOutcome, reference), &wire.NameResult{})
-}
-
 func (t *shardTransaction) readAbortTime() int64 {
 	abortTime := &wrapperspb.Int64Value{}
 	t.read(makeKey(prefixAbortTime), abortTime)
@@ -231,22 +197,6 @@ func (t *shardTransaction) describeRequest(change *wire.ChangeName, result *wire
 		record.UploadId, record.WasUnchanged = change.UploadId, change.Condition.GetIsEqual()
 	}
 	return record
-}
-
-// cancelChange gives a change its final result, and releases its reference unless a name has taken that.
-func (t *shardTransaction) cancelChange(entry *wire.FileReference) *wire.NameResult {
-	result, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, entry.Reference)
-	if t.read(outcomeKey, result) && isFinal(result) {
-		return result
-	}
-	result = &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED}
-	if len(entry.FileId) > 0 && !t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
-		t.releaseReference(&wire.ObjectRecord{FileId: entry.FileId, Reference: entry.Reference}, result)
-	}
-	if wire.GetReferenceTime(entry.Reference) >= t.readAbortTime() {
-		t.write(outcomeKey, result)
-	}
-	return result
 }
 
 func (t *shardTransaction) changeName(change *wire.ChangeName, log *changeLog, result *wire.NameResult) wire.NameResult_Status {
@@ -415,21 +365,6 @@ func (t *shardTransaction) replaceObject(name *wire.FileName, current, next *wir
 	}
 }
 
-func (t *shardTransaction) releaseReference(object *wire.ObjectRecord, result *wire.NameResult) {
-	if object != nil {
-		t.remove(makeIDKey(prefixNamed, object.Reference))
-		t.write(makeReleasedKey(object.Reference), &wire.FileReference{FileId: object.FileId, Reference: object.Reference})
-		result.HasReleased = true
-	}
-}
-
-// markExpired follows the release of a reference, and sets wire.FileReference.IsExpired.
-func (t *shardTransaction) markExpired(fileID, reference []byte) {
-	if t.hasCatalogVersion5() {
-		t.write(makeReleasedKey(reference), &wire.FileReference{FileId: fileID, Reference: reference, IsExpired: true})
-	}
-}
-
 func (t *shardTransaction) removeParts(uploadKey []byte, isAborted bool, result *wire.NameResult) {
 	t.visitParts(uploadKey, func(name *wire.FileName, part *wire.ObjectRecord) {
 		if t.releaseReference(part, result); isAborted {
@@ -455,93 +390,4 @@ func (t *shardTransaction) visitParts(uploadKey []byte, visit func(*wire.FileNam
 		}
 		isTruncated = page.IsTruncated
 	}
-}
-
-func (t *shardTransaction) abortReferences(command *wire.AbortReferences) (aborted []*wire.FileReference) {
-	abortTime := t.readAbortTime()
-	if command.BeforeMs > abortTime {
-		t.fail(t.batch.DeleteRange(makeKey(prefixOutcome, uint64(abortTime)), makeKey(prefixOutcome, uint64(command.BeforeMs)), nil))
-		if t.hasCatalogVersion5() {
-			t.fail(t.batch.DeleteRange(makeKey(prefixRemoved, uint64(abortTime)), makeKey(prefixRemoved, uint64(command.BeforeMs)), nil))
-		}
-		abortTime = command.BeforeMs
-		t.write(makeKey(prefixAbortTime), wrapperspb.Int64(abortTime))
-		if !t.hasCatalogVersion5() {
-			t.openChangeLog(false).advancePeriod(abortTime)
-			t.trimFeed(abortTime - wire.FeedRetention.Milliseconds())
-		}
-	}
-	for _, entry := range command.References {
-		if len(entry.Reference) != wire.ReferenceSize || t.read(makeIDKey(prefixNamed, entry.Reference), &wire.Empty{}) {
-			continue
-		}
-		outcome, outcomeKey := &wire.NameResult{}, makeIDKey(prefixOutcome, entry.Reference)
-		switch {
-		case wire.GetReferenceTime(entry.Reference) < abortTime:
-			if aborted = append(aborted, entry); t.hasCatalogVersion5() {
-				// The reference stays refused if recordClock lowers the abort time.
-				t.write(outcomeKey, &wire.NameResult{Status: wire.NameResult_STATUS_EXPIRED})
-			}
-		case command.IncludesRecent && t.hasCatalogVersion5():
-			// A change that has had its name keeps its result, or a duplicate of it would make its gateway write again.
-			if aborted = append(aborted, entry); !t.read(outcomeKey, outcome) || !isFinal(outcome) {
-				t.write(outcomeKey, &wire.NameResult{Status: wire.NameResult_STATUS_REFERENCE_ABORTED})
-				t.write(makeReleasedKey(entry.Reference), entry)
-			}
-		}
-	}
-	return aborted
-}
-
-// trackReference schedules a name's new reference for the leak sweep.
-func (t *shardTransaction) trackReference(fileID, reference []byte) {
-	if len(reference) == wire.ReferenceSize {
-		t.write(makeUnconfirmedKey(reference), &wire.FileReference{FileId: fileID, Reference: reference})
-	}
-}
-
-// recordRemovedReference keeps a delayed command from adding reference to its file, whether or not the file has had it.
-// A reference from before the abort time needs no tombstone, because the next sweep checks it.
-func (t *shardTransaction) recordRemovedReference(reference []byte) {
-	if t.hasCatalogVersion5() && len(reference) == wire.ReferenceSize && wire.GetReferenceTime(reference) >= t.readAbortTime() {
-		t.write(makeIDKey(prefixRemoved, reference), &wire.Empty{})
-	}
-}
-
-func (t *shardTransaction) isReferenceRemoved(reference []byte) bool {
-	return len(reference) == wire.ReferenceSize && t.read(makeIDKey(prefixRemoved, reference), &wire.Empty{})
-}
-
-func (t *shardTransaction) settleReferences(command *wire.SettleReferences) {
-	for _, entry := range command.Removed {
-		// An empty reference would be a delete by hash.
-		if len(entry.Reference) == wire.ReferenceSize && !t.removeShare(entry.FileId, entry.Reference) {
-			t.pinIfNameIsLost(entry)
-			t.removeReference(&catalogpb.RemoveReference{FileId: entry.FileId, Reference: entry.Reference})
-			t.remove(makeUnconfirmedKey(entry.Reference))
-		}
-	}
-	for _, entry := range command.Confirmed {
-		t.remove(makeUnconfirmedKey(entry.Reference))
-	}
-	for _, entry := range command.Forgotten {
-		t.remove(makeReleasedKey(entry.Reference))
-	}
-}
-
-// listRemainingReferences implements wire.SettleReferences.ListsRemaining.
-func (t *shardTransaction) listRemainingReferences(removed []*wire.FileReference) (remaining []*wire.FileReference) {
-	const maxReferencesPerFile = 32
-	isListed := map[string]bool{}
-	for _, entry := range removed {
-		if file := t.readFile(entry.FileId); file.NameReferenceCount > 0 && !file.HasHashReference && !isListed[string(entry.FileId)] {
-			isListed[string(entry.FileId)] = true
-			references, err := ReadOldestReferences(t.batch, entry.FileId, maxReferencesPerFile)
-			t.fail(err)
-			for _, reference := range references {
-				remaining = append(remaining, &wire.FileReference{FileId: entry.FileId, Reference: reference})
-			}
-		}
-	}
-	return remaining
 }

@@ -19,11 +19,11 @@ var plantedBugs = []struct {
 	path, old, new string
 }{
 	{
-		"file ends with any of its names", "concurrency", ruleNameHasFile, "coordinator/catalog/files.go",
+		"file ends with any of its names", "concurrency", ruleNameHasFile, "coordinator/catalog/filereferences.go",
 		"if file.HasHashReference || file.NameReferenceCount > 0 {", "if file.HasHashReference {",
 	},
 	{
-		"file ends despite its upload by hash", "concurrency", ruleKeptByHash, "coordinator/catalog/files.go",
+		"file ends despite its upload by hash", "concurrency", ruleKeptByHash, "coordinator/catalog/filereferences.go",
 		"if file.HasHashReference || file.NameReferenceCount > 0 {", "if file.NameReferenceCount > 0 {",
 	},
 	{
@@ -67,7 +67,7 @@ var plantedBugs = []struct {
 		"since it was read.\n\t\treturn s.resolveWrite(ctx, name, completionKey,", "\nreturn s.resolveWrite(ctx, name, nil,",
 	},
 	{
-		"aborted write is accepted", "delays", ruleNameHasFile, "coordinator/catalog/names.go",
+		"aborted write is accepted", "delays", ruleNameHasFile, "coordinator/catalog/namereferences.go",
 		"t.write(outcomeKey, &wire.NameResult{Status: wire.NameResult_STATUS_REFERENCE_ABORTED})", "",
 	},
 }

@@ -10,14 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/selwyn-commons/holdfast/internal/base/syncutil"
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/changeguard"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
-
-// deferralPollInterval is the time between the attempts to add a reference while a delete by hash defers that.
-const deferralPollInterval = 20 * time.Millisecond
 
 // fileDelete is one attempt of a delete by hash.
 type fileDelete struct {
@@ -279,53 +275,4 @@ func (s *Store) CountFileVersions(ctx context.Context, sha256 [32]byte) (int64, 
 	fileID := s.config.Key.ComputeFileID(sha256)
 	entries, err := listVersionReferences(ctx, shards, fileID[:])
 	return int64(len(entries)), err
-}
-
-// commitReference adds a reference to a stored file, once no delete by hash defers that. It returns the shard's last result.
-// sourceReference is that of the object or version that the write derives from, or nil.
-func (s *Store) commitReference(ctx context.Context, entry *wire.FileReference, sourceReference []byte, isAttachment bool) (*wire.NameResult, error) {
-	command := &wire.NameCommand{Command: &wire.NameCommand_AddReference{AddReference: entry}, IsNewReference: true, IsAttachment: isAttachment}
-	if len(sourceReference) == wire.ReferenceSize {
-		command.SourceReferenceMs = wire.GetReferenceTime(sourceReference)
-	}
-	for startedAt := time.Now(); ; {
-		result, err := s.getFileShard(entry).applyCommand(ctx, command)
-		if result.GetStatus() != wire.NameResult_STATUS_FILE_DELETING {
-			return result, err
-		}
-		if time.Since(startedAt) > callTimeout || !syncutil.Sleep(ctx, deferralPollInterval) {
-			return result, fmt.Errorf("%w: a delete by hash of the content is in progress", gateway.ErrUnavailable)
-		}
-	}
-}
-
-// mayBeUnrecorded reports whether the record of a file that its shard lacks may be part of an accepted loss.
-func (s *Store) mayBeUnrecorded(ctx context.Context, fileID []byte) (bool, error) {
-	shard := s.getFileShard(&wire.FileReference{FileId: fileID})
-	file, err := callShard(ctx, shard, wire.InspectDelete, &wire.InspectDeleteRequest{Shard: shard.index, FileId: fileID})
-	return file.GetHasLoss() && !file.GetIsDeletedSinceLoss(), err
-}
-
-// errVersionNotHeld means that the removal of a version must start again, with another hold.
-var errVersionNotHeld = fmt.Errorf("%w: the key's latest retained version has changed", gateway.ErrUnavailable)
-
-// holdLatestVersion gives the file of a name's latest retained version a further reference until releaseHold, if the entry with removedID
-// covers it. So no delete by hash is decided while it becomes the object, which its file's shard would not notice. It returns wire.ChangeName.Held.
-func (s *Store) holdLatestVersion(ctx context.Context, shard *shard, name Name, removedID uint64) (*wire.FileReference, error) {
-	selected, err := shard.findRecord(ctx, shard.newVersionScan(name, 2), func(version *Object) bool { return version.Retention != nil })
-	if selected == nil || selected.VersionId >= removedID {
-		return &wire.FileReference{}, err
-	}
-	held := &Object{FileId: selected.FileId, Sha256: selected.Sha256, Reference: selected.Reference}
-	if _, err := s.addReference(ctx, shard, held, nil, nil); err != nil && !errors.Is(err, gateway.ErrNotFound) {
-		return nil, err
-	}
-	return &wire.FileReference{FileId: held.FileId, Reference: held.Reference}, nil
-}
-
-// releaseHold removes the result of holdLatestVersion. While its change may still be on its way, only the name's shard may release it.
-func (s *Store) releaseHold(ctx context.Context, shard *shard, held *wire.FileReference, isChangeFinal bool) {
-	if len(held.Reference) > 0 && (!isChangeFinal || s.removeReferences(context.WithoutCancel(ctx), []*wire.FileReference{held}) != nil) {
-		s.cancelChange(shard, held.FileId, held.Reference)
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,9 +15,6 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
-
-// replacedReferenceTimeout bounds the delay of a committed write while the shard of the file that it replaced is down.
-const replacedReferenceTimeout = 2 * time.Second
 
 // maxKeyedUploads bounds the failed attempts of one request that a write steps over. Its later uploads have no key.
 const maxKeyedUploads = maxAttempts / 2
@@ -197,16 +193,6 @@ func deriveUploadKey(key []byte) []byte {
 	return digest[:]
 }
 
-// removeReplacedReferences lets the caller's next delete of a file's last name end the file. After a failure, the
-// references are released in the background.
-func (s *Store) removeReplacedReferences(ctx context.Context, entries []*wire.FileReference) {
-	ctx, cancel := context.WithTimeout(ctx, replacedReferenceTimeout)
-	defer cancel()
-	for _, entry := range entries {
-		_, _ = s.settleReferences(ctx, s.getFileShard(entry), &wire.SettleReferences{Removed: []*wire.FileReference{entry}})
-	}
-}
-
 // planChange returns the change that executes write on the key's current state.
 func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite) (*wire.ChangeName, error) {
 	change, existing := proto.CloneOf(write.change), &Object{}
@@ -233,51 +219,6 @@ func (s *Store) planChange(ctx context.Context, shard *shard, write objectWrite)
 	}
 	change.Object = existing
 	return change, nil
-}
-
-// addReference gives object a new reference, and commits that to its file. It first stores upload, unless that is nil.
-// object may have its source's reference. uploadKey comes from deriveUploadKey. Without an upload, it returns wire.NameResult.ReferencedGeneration.
-func (s *Store) addReference(ctx context.Context, nameShard *shard, object *Object, upload *gateway.Upload, uploadKey []byte) (*wire.FileGeneration, error) {
-	sourceReference := object.Reference
-	object.Reference = wire.NewReference(nameShard.index, time.Now())
-	if upload == nil || upload.IsOfStoredFile {
-		result, err := s.commitReference(ctx, &wire.FileReference{FileId: object.FileId, Reference: object.Reference}, sourceReference, upload != nil)
-		isUnrecorded := false // The gateway has then found the content by a search of the peers, and the upload records it.
-		if upload != nil && result.GetStatus() == wire.NameResult_STATUS_NO_FILE {
-			isUnrecorded, err = s.mayBeUnrecorded(ctx, object.FileId)
-		}
-		if err != nil {
-			s.cancelChange(nameShard, object.FileId, object.Reference)
-		} else if result.Status == wire.NameResult_STATUS_EXPIRED {
-			err = fmt.Errorf("%w: the sweep has removed reference %x; the gateway was paused, or its clock is wrong", gateway.ErrUnavailable, object.Reference)
-		} else if result.Status != wire.NameResult_STATUS_OK && !isUnrecorded {
-			err = fmt.Errorf("%w: SHA-256 %x", gateway.ErrNotFound, object.Sha256)
-		}
-		if upload == nil || err != nil {
-			return result.GetReferencedGeneration(), err
-		}
-	}
-	_, err := s.config.Files.StoreOnce(ctx, upload, object.Reference, uploadKey)
-	if errors.Is(err, gateway.ErrRefused) || errors.Is(err, gateway.ErrOutcomeUnknown) || err != nil && upload.IsOfStoredFile {
-		s.cancelChange(nameShard, object.FileId, object.Reference) // The commit may have taken effect.
-	}
-	if err != nil {
-		return nil, err
-	}
-	return nil, s.replaceOldReference(ctx, nameShard, object)
-}
-
-// replaceOldReference gives object a new reference and releases its present one, if the sweep may soon abort that.
-func (s *Store) replaceOldReference(ctx context.Context, nameShard *shard, object *Object) error {
-	if time.Since(time.UnixMilli(wire.GetReferenceTime(object.Reference))) <= wire.ReferenceTimeout/2 {
-		return nil
-	}
-	defer s.cancelChange(nameShard, object.FileId, object.Reference)
-	_, err := s.addReference(ctx, nameShard, object, nil, nil)
-	if errors.Is(err, gateway.ErrNotFound) {
-		err = fmt.Errorf("%w: the file was removed before its name was committed", gateway.ErrRefused)
-	}
-	return err
 }
 
 // getFileShard requires that listShards has succeeded.

@@ -139,7 +139,7 @@ var plantedBugs = []struct {
 		{"internal/gateway/delete.go", "answer, err := wire.DeleteFile.Call(", "request.Deadline, request.RequestKey = nil, nil\nanswer, err := wire.DeleteFile.Call("},
 		{"internal/gateway/delete.go", "current, err := wire.Lookup.Call(ctx, shard.GetLeader(), lookup)", "current := &wire.LookupResponse{}"},
 		{"internal/gateway/delete.go", "wire.GetNames.Call(ctx, shard.GetLeader(), &wire.GetNamesRequest{Shard: shard.Index})", "&wire.GetNamesResponse{LeaderTime: &wire.LeaderTime{}}, error(nil)"},
-		{"internal/coordinator/catalog/files.go", "expected != nil {", "expected != nil && false {"},
+		{"internal/coordinator/catalog/filereferences.go", "expected != nil {", "expected != nil && false {"},
 	}},
 	{"DuplicateNameChangeAppliesAgain", RuleNameOrder, smallCluster, duplicateNameDelete, []SourceEdit{
 		{"internal/gateway/names/fence.go", "used, err := s.prepareAttempt(ctx, shard, guard)", "used, err := &fence{}, error(nil)"},
@@ -278,7 +278,7 @@ var plantedBugs = []struct {
 	}},
 	{"PurgeKeepsFile", RuleConvergence, smallCluster, changeVersions, []SourceEdit{
 		{"internal/gateway/names/purge.go", "cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()))", "cmp.Or(err, p.store.removeReferences(ctx, result.GetReferences()[:0]))"},
-		{"internal/gateway/names/sweep.go", "releaseReferences(ctx context.Context, nameShard *shard) error {", "releaseReferences(ctx context.Context, nameShard *shard) error {\nreturn nil"},
+		{"internal/gateway/names/release.go", "releaseReferences(ctx context.Context, nameShard *shard) error {", "releaseReferences(ctx context.Context, nameShard *shard) error {\nreturn nil"},
 	}},
 	{"OnlyFirstHolderIsAsked", RuleReadability, smallCluster, readFromEachHolder, []SourceEdit{
 		{"internal/gateway/fetch/transfer.go", "t.setFile(target.File)", "t.setFile(target.File)\nt.holders = t.holders[:min(1, len(t.holders))]"},
