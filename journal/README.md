@@ -45,6 +45,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [Two bugs that only separate machines found](delayed-deletes.md)
 - [Names](names.md)
 - [Retained versions](retained-versions.md)
+- [One protocol for removing content](removal-protocol.md)
 - [Changes of many names](bulk-changes.md)
 - [Leases of many gateways and shards](leases.md)
 - [Lookups, and the rest of a coordinator's CPU](lookups.md)

@@ -4,7 +4,7 @@
 
 Gateways keep names and references in step across shards. Bugs of that class grew from 9 before the fourth release to 42, and several fixes caused losses. Testers found them on real processes,
 by killing a gateway within a purge of 2,000 versions or by repeating a race thousands of times. No such run could be repeated, and no fix could be checked against the other interleavings.
-The next protocol needs a judge that does not depend on references. [The README](../internal/e2e/namesim/README.md) describes the result.
+[The next protocol](removal-protocol.md) needs a judge that does not depend on references. [The README](../internal/e2e/namesim/README.md) describes the result.
 
 ## Determinism
 

@@ -72,6 +72,20 @@ def measure_commands(holdfast, files, name_count, pids_by_role):
         check_line_count([*holdfast, "ls", "-r", "photos"], expected_count)
 
 
+def measure_purges(holdfast, cluster_file, files, pids_by_role):
+    """Every name has content of its own, so each removal also ends a file."""
+    def count_files():
+        return json.loads(subprocess.run([*holdfast, "status", "--json"], check=True, capture_output=True).stdout)["file_count"]
+
+    initial_count = count_files()
+    for label, retention, flags in (("rm --purge -r", "default", ["--purge"]), ("rm -r without retention", "0s", [])):
+        subprocess.run([*holdfast, "put", "-q", files, "purged/all/"], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*holdfast, "settings", "retention", "--cluster-file", cluster_file, "--bucket", "purged", retention], check=True, stdout=subprocess.DEVNULL)
+        measure_command(label, FILE_COUNT, [*holdfast, "rm", "-rq", *flags, "purged/all/"], pids_by_role)
+        check_line_count([*holdfast, "ls", "-r", "purged"], 0)
+        wait_until(lambda: count_files() == initial_count)
+
+
 def measure_rclone(system, endpoint, access_key, secret_key, files, pids_by_role):
     rclone = ["rclone", "--config=", "-q", "--s3-provider=Other", f"--s3-endpoint={endpoint}", f"--s3-access-key-id={access_key}", f"--s3-secret-access-key={secret_key}"]
     measure_command(f"rclone copy, {system}", FILE_COUNT, [*rclone, "copy", files, ":s3:small/files"], pids_by_role)
@@ -99,7 +113,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--executable", default="bin/holdfast")
     parser.add_argument("--directory", help="parent of the temporary data directory")
-    parser.add_argument("--cases", default="commands,rclone,minio")
+    parser.add_argument("--cases", default="commands,purges,rclone,minio")
     parser.add_argument("--names", type=int, default=20000, help=f"names of the commands, a multiple of {FILE_COUNT}")
     parser.add_argument("--cluster-flags", default="--coordinators 3 --gateways 2 --shards 16 --peers 12")
     options = parser.parse_args()
@@ -118,8 +132,10 @@ def main():
             if "rclone" in options.cases:
                 s3 = manifest["s3"]
                 measure_rclone("Holdfast", s3["endpoints"][0], s3["access_key"], s3["secret_key"], files, pids_by_role)
+            holdfast = ["env", f"HOLDFAST_CLUSTER={manifest_path}", options.executable]
+            if "purges" in options.cases:
+                measure_purges(holdfast, manifest["cluster_file"], files, pids_by_role)
             if "commands" in options.cases:
-                holdfast = ["env", f"HOLDFAST_CLUSTER={manifest_path}", options.executable]
                 measure_commands(holdfast, files, options.names, pids_by_role)
         if "minio" in options.cases:
             measure_minio(directory, files)
