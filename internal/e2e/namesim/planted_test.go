@@ -4,6 +4,8 @@ package namesim
 
 import (
 	"flag"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/selwyn-commons/holdfast/internal/base/testutil/deterministic"
@@ -88,5 +90,14 @@ func TestPlantedBugs(t *testing.T) {
 			}
 			t.Logf("seed %d: %s", result.Seed, found.Message)
 		})
+	}
+}
+
+func TestPlantedBugsMatchTheSource(t *testing.T) {
+	for _, bug := range plantedBugs {
+		content, err := os.ReadFile("../../" + bug.path)
+		if count := strings.Count(string(content), bug.old); count != 1 {
+			t.Errorf("%s: %s contains %q %d times (%v); expected once", bug.name, bug.path, bug.old, count, err)
+		}
 	}
 }
