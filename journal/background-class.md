@@ -50,6 +50,9 @@ The load sent 2,000 checked batches of 8 lookups a second on a fixed schedule, a
 
 The scrape's and the dashboard's rows gain from the [usage totals](usage-totals.md), and the others from the class. With two cores, one slot is half of the machine, and the old build got little more than one core here. On four or more idle cores, expect a search or a backup to take up to four times as long as before.
 
+One run of `holdfast-lab archive run --scale 0.005` on four cores, with 1 GiB for each server, checked whole reads. None of about 4,000 missed in each phase of 20 s: quiet, scrapes, the dashboard, searches and backups.
+That is too few to show 1 in 10,000, and it does not show what the backup's pacing gains. After the mass loss, 43 of 7,898 missed. Reads then spent 92% of their time waiting for holders, and the coordinators used 0.2 cores.
+
 ## What stands in the way
 
 - **Planning's tail** improved least. Its steps do not yield, and the mass departure also allocates and holds the peer table's lock. Those were not separated.

@@ -56,7 +56,7 @@ The resident memory fell by 0.9 GB in that window, and an idle one of the old bu
 | --- | --- | --- |
 | The dashboard's check that each coordinator answers | It fetched 4,096 peers from each. | It fetches none. |
 | `ListChangedVolumes` | Changes, and all volumes hourly, for three gateways a shard however many there are | It runs in the [background](background-class.md). |
-| `ListDeadCopies`, from each gateway every 5 to 10 minutes | Gateways times the volumes with a removal that a holder has not confirmed. By computation that is 60,000 entries a second for 64 gateways, if 10 scattered deletes a second wait 12 hours. | No. Each gateway needs those tombstones, and only a load lets it evict others. |
+| `ListDeadCopies`, from each gateway every 5 to 10 minutes | Gateways times the volumes with a removal that a holder has not confirmed. By computation that is 60,000 entries a second for 64 gateways, if 10 scattered deletes a second wait 12 hours. | No. Each gateway needs those tombstones, and only a load lets it evict others. A longer interval would delay those of aborted uploads. The remedy is a cursor, as the location index has. |
 | `SelectKeptPeers` and `AuditPeers` | One pass over the volumes for a step of a rollout, one shard at a time, whatever the gateways | No |
 | `GetStatus` | It sorts the outdated peers for each shard. | No |
 | Leases, presence, the dashboard's samples, the log's status | Gateways, shards or peers, and no volumes | No |
