@@ -12,6 +12,9 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [First version of the placement and repair policy](policy-first-version.md)
 - [Learning churn groups, and placing across them](churn-groups.md)
 - [Placement by uplink, and the steady state](uplink-placement.md)
+- [Refusing uploads before the stored files suffer](capacity.md)
+- [When a repair writes extra copies](extra-destinations.md)
+- [60% of the peers away for two days](mass-absence.md)
 - [Enforcing the copy limit](copy-limit.md)
 - [Ending an excess in few steps](return-of-expired-holders.md)
 - [Observations about copies, repeated under starvation](copies-under-starvation.md)

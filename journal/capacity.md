@@ -41,3 +41,20 @@ In full clusters of 500 peers, 88% of the unreachable time belonged to volumes a
 | Overdue holders count a tenth in the choice of a destination | 4.6, 6.1 |
 
 None was kept. The 10 to 18 ppm above come from the small population: 500 peers have only about 20 stable ones.
+
+## Result
+
+Simulated on seeds that were not used for tuning, with [extra destinations](extra-destinations.md) and uploads at the archive's peak rate. Sizes are scaled to 30,000 peers, and ppm is for the last 23 of 100 days. No file was lost, and every accepted upload had eight copies.
+
+| Population | Peers, share of the bytes | Seeds | Stored, TB | Unreachable, ppm |
+| --- | --- | --- | --- | --- |
+| `tiered` | 2,000, a fifth | 51, 52, 53 | 520, 533, 530 | 13.9, 4.9, 6.7 |
+| `slow` | The same | The same | The same | **19.8**, 8.9, 8.9 |
+
+The aim was 500 TB with 15 ppm. At 300 TB, with 1,000 peers and all of their bytes, 60 days had 0.16 to 0.20 ppm on the same seeds.
+
+```sh
+holdfast-lab evaluate --scenarios full --populations tiered,slow --seed-offset 40 --seed-count 3 --storage-scale 0.2 --step 2m --baselines ''
+```
+
+The hostile churn test now also draws full disks, saturating readers and shared computers. The fifth release's policy fails 17 of its first 40 seeds, 9 of them by an upload. This one passed 2,000 new seeds. One earlier failure was the simulator's: it refused by a capacity that was an hour old.

@@ -13,4 +13,6 @@ A model tester planned 5,000 due volumes for 17,000 online peers, of which 20 ha
 
 `BenchmarkPlanWithFewDestinations` has 18 combinations of 0 to 17,000 peers with room and 1 to 4 holders. With a limit of 500,000 scores they took 8 to 290 ms on a machine with a load of 80, so the limit was halved.
 
+That was not all. `BenchmarkLeaderPlan` times a leader's whole plan, with 30,000 mock peers and 50,000 due volumes, and showed 0.92 s: with one distrusted peer, the leader itself scanned all peers for each blocked volume. It now uses the planner's ranking. The longest plan of 12 combinations took 0.21 s, on a busy machine.
+
 **Tests.** `TestPlanWithFewDestinationsScoresOnlyThose` and `TestTruncatedPlansReachVolumeBehindBlockedOnes` count scores, not time.
