@@ -74,4 +74,7 @@ It remains for a holder of which some copy is needed, and for holders that retur
 In that run, most evictions committed 3.3 s after the rejoins began, and the volumes with the most files after 6 s. The last item is for those: it took a simulated volume of 769 files from 14 steps to 10.
 The next step would be to move the four calls of a read-back into the gateway, and to fetch the fencing token during the commit.
 
+**A later failure.** Seed 9 then had 22 violations at a load average of about 500, where a commit took 0.8 to 1.2 s. Its log also showed two rejoins that began 3 s late. Each peer had returned while its expiry was being committed,
+so the likely cause is a removal request that still had the holder's task slot. An expired holder now has its own; `TestRejoinDoesNotWaitForRemovalFromBeforeExpiry` fails without that.
+
 **Rejected.** Running the listing beside the second proof saved a step, but failed `TestReadBackFromReplacedPacksPermitsNoRemovalOfLaterFile` in 2 of 300 runs.

@@ -31,6 +31,16 @@ type cleanupStep struct {
 	holder *catalog.Holder
 }
 
+// requestKey gives an expired holder a slot of its own, so that its rejoin waits for no request from before its expiry.
+type requestKey struct {
+	placement uint32
+	isExpired bool
+}
+
+func (s cleanupStep) getKey() requestKey {
+	return requestKey{s.holder.Placement, s.holder.State == catalog.HolderExpired}
+}
+
 // holderRequest is the slot of one holder's cleanupStep.
 type holderRequest struct {
 	taskSlot
@@ -129,17 +139,17 @@ func (c *cleanupScheduler) planCleanup(state *volumeState) (plan cleanupPlan) {
 // long verification delays the others' removals.
 func (c *cleanupScheduler) startCleanup(ctx context.Context, state *volumeState, plan cleanupPlan) {
 	volume, work := state.volume, state.work
-	maps.DeleteFunc(work.requests, func(placement uint32, slot *holderRequest) bool {
-		return !slot.isRunning() && !slices.ContainsFunc(plan.requests, func(step cleanupStep) bool { return step.holder.Placement == placement })
+	maps.DeleteFunc(work.requests, func(key requestKey, slot *holderRequest) bool {
+		return !slot.isRunning() && !slices.ContainsFunc(plan.requests, func(step cleanupStep) bool { return step.getKey() == key })
 	})
 	for _, step := range plan.requests {
 		if work.requests == nil {
-			work.requests = map[uint32]*holderRequest{}
+			work.requests = map[requestKey]*holderRequest{}
 		}
-		if work.requests[step.holder.Placement] == nil {
-			work.requests[step.holder.Placement] = &holderRequest{}
+		if work.requests[step.getKey()] == nil {
+			work.requests[step.getKey()] = &holderRequest{}
 		}
-		request := work.requests[step.holder.Placement]
+		request := work.requests[step.getKey()]
 		request.noteOtherCopies(volume, step.holder)
 		c.startRequest(ctx, &request.taskSlot, volume, step)
 	}

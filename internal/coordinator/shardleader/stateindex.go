@@ -41,8 +41,7 @@ type volumeWork struct {
 	blockedVersion uint64
 	// excessTime is when the volume's excess was noticed, or zero without one.
 	excessTime time.Time
-	// requests is keyed by placement number.
-	requests map[uint32]*holderRequest
+	requests   map[requestKey]*holderRequest
 	// belowFloor is the files that have fewer reachable copies than floor, and at least one.
 	belowFloor seqset.Set
 	// atRisk is those of them that are below the urgent floor.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/cluster/copyproof"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
+	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog/catalogpb"
 	"github.com/selwyn-commons/holdfast/internal/protocol/link"
 	"github.com/selwyn-commons/holdfast/internal/protocol/seqset"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
@@ -171,5 +172,20 @@ func TestSurplusDropExpiresInTransit(t *testing.T) {
 		if err := *dropErr.Load(); link.GetCode(err) != link.CodeAborted {
 			s.t.Errorf("the drop returned %v; expected the refusal of its token", err)
 		}
+	})
+}
+
+// The expiry's commit was in progress when the peer returned.
+func TestRejoinDoesNotWaitForRemovalFromBeforeExpiry(t *testing.T) {
+	runSimulation(t, layout{4, 4, 3, 0}, func(s *simulation) {
+		files := s.uploadFiles(2, smallFileSize)
+		peerID := s.listDiskCopies(files[0])[0]
+		s.editPeers(func(peer *mockPeer) { peer.blockedMethods = []uint16{wire.Remove.ID} }, peerID)
+		s.require(s.deleteFile(files[1]))
+		time.Sleep(time.Second) // The clock is virtual.
+		volume := s.group.shard.GetVolume(files[0].volumeID)
+		placement := volume.FindPeer(peerID).Placement
+		s.require(s.leader.Load().changeHolder(s.t.Context(), volume, placement, catalogpb.ChangeHolder_CHANGE_EXPIRE))
+		s.waitForCondition("the holder rejoins", time.Second, func() bool { return len(s.listHolders(files[0], catalog.HolderExpired)) == 0 })
 	})
 }
