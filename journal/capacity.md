@@ -50,8 +50,11 @@ Simulated on seeds that were not used for tuning, with [extra destinations](extr
 | --- | --- | --- | --- | --- |
 | `tiered` | 2,000, a fifth | 51, 52, 53 | 520, 533, 530 | 13.9, 4.9, 6.7 |
 | `slow` | The same | The same | The same | **19.8**, 8.9, 8.9 |
+| `tiered` | 30,000, a twenty-fifth; steps of 4 minutes | 51 | 530 | **18.1** |
 
-The aim was 500 TB with 15 ppm. At 300 TB, with 1,000 peers and all of their bytes, 60 days had 0.16 to 0.20 ppm on the same seeds.
+The aim was 500 TB with 15 ppm, which two runs **miss**. Seed 51 is the worst in every row, and I did not trace why. With 30,000 peers, a volume is also over a tenth of the smallest scaled quota. Tuning runs had suggested that extra copies cause two fifths of this time, so I tried making none in advance once half of all space is used. The first row became 13.5, 4.9 and 7.3 ppm, for 15 to 25% more bytes sent, so that was not kept.
+
+At 300 TB, with 1,000 peers and all of their bytes, 60 days had 0.16 to 0.20 ppm on the same seeds.
 
 ```sh
 holdfast-lab evaluate --scenarios full --populations tiered,slow --seed-offset 40 --seed-count 3 --storage-scale 0.2 --step 2m --baselines ''
