@@ -36,3 +36,35 @@ The leader returns the lag with the next batch. Otherwise a destination just und
 In the leader, each destination is an ordinary job, so the reservation, the fences, the activation and the read-back are the code that the fault simulation has long checked.
 A lock around the activations would have let one hung peer delay the others by 30 s. Each instead counts the ones that began before it as made.
 The ordinary fault schedule seldom loses enough copies at once: a first version of the new one reached one shared batch in 25 seeds. It now removes a volume from most holders, and reached 380 in 100 seeds.
+
+## Measurement
+
+`holdfast-lab repair-rate`, on an otherwise idle virtual machine with 32 cores: one coordinator with 84 shards, one gateway without caches, and 400 peer processes.
+Each is behind an emulated link of 20 Mbit/s up and 160 down, with a round trip of 20 to 120 ms, 0.01% loss and an MTU of 1500. Files have their full size, and the peers compute them, so no disk is involved.
+Every volume has 20 files and four copies, and raising `floor` to six starts the repair. Clients read 60 random photos a second, for 60 s before it and for 60 s beside it.
+The two programs ran alternately, on seeds 101 to 103. The peers were the new ones for both. For 67e65ec4, the lab was built with `CurrentCatalogVersion` set to 5.
+
+| | 67e65ec4 | dd3c2b6a |
+| --- | --- | --- |
+| Read from sources, MB/s | 148, 145, 147 | 437, 471, 394 |
+| Delivered to the homes, MB/s of IP bytes | 146, 143, 145 | 891, 961, 798 |
+| Copies activated within the 60 s, MB/s | 12, 9, 10 | 312, 352, 306 |
+| Reads missed, before and beside the repair | 0 and 0 of 10,917 | 0 and 0 of 10,917 |
+| Their p99 beside the repair, ms | 833, 810, 800 | 899, 901, 913 |
+| The gateway's cores | 2.1 to 2.5 | 6.0 to 6.8 |
+| CPU time that the host withheld | 22%, 0%, 0% | 5%, 0%, 12% |
+
+So copies are written 5.5 to 6.7 times as fast. The buffers give 2.7 to 3.2 of that, and the second destination the rest. Activations lag, because a transfer takes over a minute.
+
+**The limit.** The uplinks can send 400 × 2.5 MB/s × 1448/1500, less 46 for the clients: 919 MB/s. The reads reached 43 to 51% of that, so two of three runs missed half of it.
+The machine was the nearer limit: it was 86 to 90% busy, and 19 to 21 cores ran the peers and their links. That allows about 520 MB/s. The gateway's network had no limit of its own, so only the test in virtual time shows the buffers shrinking for one.
+
+**What the benchmark found.** Each row is one run of 20 or 25 s.
+
+| Version | Read, MB/s | Delivered | Cause |
+| --- | --- | --- | --- |
+| Four shards | 430, 451 | 894, 937 | The planner allows one transfer for each online peer, so about a third of the sources were idle. 67e65ec4 read 119. |
+| 84 shards | 378, 432 | 572, 713 | 668 of about 1,400 first destinations were dropped as lagging, and no extra one. Only the first had to admit each part, and its reservations were waiting for other sources. Now any destination admits it. |
+
+The same run had half of the buffers that busy sources would fill, while 2,400 parts waited for their sources: every shard chooses a volume's fastest holder, and knows no other shard's transfers.
+So a routine repair now leaves a busy source. Its gain by itself was not measured, and the machine's processors hide it in the table above.

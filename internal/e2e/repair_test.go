@@ -27,9 +27,9 @@ func TestRepairStartsOnlyBelowFloorAndStopsAtLimit(t *testing.T) {
 		t.Fatalf("a file at floor was copied: %+v", status)
 	}
 
-	// Ordinary repair uses three of the four spare slots. The last is for the last reachable copy.
+	// Ordinary repair uses three of the four spare slots, the first two with one read. The last is for the last reachable copy.
 	stopped := slices.Clone(holders[:5])
-	for _, step := range []struct{ online, onDisk int }{{3, 9}, {3, 10}, {3, 11}, {2, 11}, {2, 12}, {1, 12}} {
+	for _, step := range []struct{ online, onDisk int }{{4, 10}, {3, 10}, {3, 11}, {2, 11}, {2, 12}, {1, 12}} {
 		online, err := cluster.ListHolders(file, "online")
 		cluster.Require(err)
 		cluster.ApplyToNodes(cluster.KillNode, online[0])
