@@ -52,7 +52,12 @@ These scenarios limit the operations and the kinds of faults; their order, param
 The first workload was uniform, and found the first, second and third row in 1 or 2 of 4,000 seeds each. Three changes raised that: a request prefers the content of the last or of an interrupted one, a scenario can confine its faults to deletes by hash,
 and clients avoid a gateway that is down, at which they had wasted most requests after a crash.
 
-Each of 16 planted bugs breaks its rule within 302 seeds, and 14 of them within 31. Two rules have no planted bug, because today's code breaks them.
+Each of 16 planted bugs breaks its rule within 708 seeds, and 13 of them within 31. Two rules have no planted bug, because today's code breaks them.
+
+## 100,800 runs
+
+7,200 seeds of each scenario took 29 minutes, and 102 minutes of CPU time, while the machine's load average was 150 to 600. The six scenarios without known issues had no violation in their 43,200 runs.
+The other eight had one that no known issue explained, which is the last find below. The two unlimited scenarios still showed neither the first three rows above nor the sixth.
 
 ## New finds
 
@@ -68,3 +73,4 @@ All but the first are open. None loses content that no client asked to delete.
 | After a loss, a delete by hash answers 204 and leaves a restored name or version without its file. | `deletes-after-loss` | It skips an absent file's versions, ignores a deferred `AddReference`, and asks no shard if only the name's had the loss. |
 | After a loss, content that was deleted by hash and uploaded again stays without a name. | `races-after-loss` | By the code, the sweep finds an unconfirmed reference from before the loss, and pins the later file. |
 | The bytes of a moved object count toward a quota after its takedown, or after an interrupted move, so a write that fits gets 403. | `takedowns` | Only the sweep removes that share: after minutes, or after an hour. |
+| After a loss with `--trust-disk`, a move in a bucket with a quota gets 503. | `everything-and-loss`, seed 3,450 | By the code, the object's share stays valid although its charge is lost, because that loss keeps the epoch of the charges. |

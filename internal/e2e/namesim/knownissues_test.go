@@ -76,6 +76,11 @@ var knownIssues = []knownIssue{
 		isSymptom: func(v violation) bool {
 			return v.Rule == ruleNameHasFile && slices.Contains(v.LossKinds, faultTrustedDisk)
 		},
+		// The other shard has lost the charge of an object, whose move then makes no progress.
+		isVariant: func(v violation) bool {
+			return v.Rule == ruleAvailability && v.Operation == opMove && slices.Contains(v.LossKinds, faultTrustedDisk) &&
+				strings.Contains(v.Message, "changed during each")
+		},
 	},
 	{
 		name: "delete-leaves-restored-version", scenario: "deletes-after-loss", seed: 828,
