@@ -19,6 +19,7 @@ random order and refills it, and checks the ratio after each removal, with and w
 | Rejected | Why |
 | --- | --- |
 | A ratio of 9, the most that the target of 10 seems to allow | The erasure and the index copy come on top. |
+| Compact packs up to 256 KiB for any garbage, as at first | A volume of small files then wrote 40 times what it freed. Only a whole store of up to 1 MiB is exempt. |
 | Never compact a pack with holes | A move or a backup fills them, so the lengths must stay bounded. |
 | Reuse the gaps for new extents | A pack is one volume, and most volumes are closed. Recovery also relies on offsets that are never reused. |
 | Compact any garbage above the quota | Tombstones take a full peer there. Only an excess beyond their reserve counts, as after a lowered quota. |

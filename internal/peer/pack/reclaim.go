@@ -11,7 +11,9 @@ const (
 	maxCopiedPerFreedByte = 7
 	// A store above its quota accepts maxCopiedPerExcessByte instead.
 	maxCopiedPerExcessByte = 512
-	// Up to smallPackBytes of live data cost less than a compaction's syncs, so such a pack is compacted for any garbage.
+	// A store of up to smallStoreBytes costs no more to copy than a compaction's syncs, so it keeps no garbage.
+	smallStoreBytes = 1 << 20
+	// A pack with up to smallPackBytes of live data, such as a dropped volume's, does not wait for the budget.
 	smallPackBytes = 256 << 10
 	// In a day, compactions copy 1/compactionBudgetDivisor of the stored bytes, or minCompactionBudgetBytes.
 	compactionBudgetDivisor  = 32
@@ -46,8 +48,8 @@ func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 	// The repair of an index, the erasure of deleted bytes and the quota come before the bounds on writes.
 	isRequired := pending.needsRewrite || garbageBytes > 0 && pending.hasUnerasedGarbage ||
 		garbageBytes-holeBytes > liveBytes/maxCopiedPerExcessByte && s.isOverQuota()
-	isSmall := liveBytes <= smallPackBytes
-	if !isRequired && (garbageBytes <= 0 || !isSmall && garbageBytes*maxCopiedPerFreedByte < liveBytes) {
+	isEconomical := garbageBytes*maxCopiedPerFreedByte >= liveBytes || s.usedBytes.Load() <= smallStoreBytes
+	if !isRequired && (garbageBytes <= 0 || !isEconomical) {
 		return false, nil
 	}
 	delay := time.Duration(liveBytes/compactionBytesPerSecond) * time.Second
@@ -57,7 +59,7 @@ func (p *pack) compactIfDue(ctx context.Context) (isPending bool, err error) {
 	if freeBytes, err := s.getAvailableBytes(); err == nil && freeBytes < liveBytes {
 		return true, nil
 	}
-	if !isRequired && !isSmall && !s.spendCompactionBudget(liveBytes) {
+	if !isRequired && liveBytes > smallPackBytes && !s.spendCompactionBudget(liveBytes) {
 		return false, nil
 	}
 	if err = p.compact(ctx); err != nil && !IsDiskFull(err) {

@@ -34,32 +34,36 @@ func (f *fixture) runProbesFor(duration time.Duration) {
 }
 
 func TestFullStoreWritesAtMostTenTimesWhatItFrees(t *testing.T) {
-	const volumeCount, fileCount, fileBytes = 3, 100, 40_000
 	for _, failingOperation := range []string{"none", "punch"} {
-		t.Run(failingOperation, func(t *testing.T) {
-			f := newFixture(t)
-			files := f.fillQuota(volumeCount, fileCount, fileBytes)
-			f.failOperation(failingOperation, errors.ErrUnsupported)
-			initialBytes, removedBytes, freedBytes := f.disk.writtenBytes, int64(0), int64(0)
-			for _, number := range rand.New(rand.NewPCG(1, 0)).Perm(volumeCount * fileCount)[:volumeCount*fileCount/2] {
-				f.volumeID = uint64(1 + number/fileCount)
-				usedBytes := f.GetHealth().UsedBytes
-				f.expectCode(f.removeFile(files[number%fileCount]), link.CodeOK)
-				f.runBackgroundWork()
-				removedBytes, freedBytes = removedBytes+fileBytes, freedBytes+usedBytes-f.GetHealth().UsedBytes
-				writtenBytes := f.disk.writtenBytes - initialBytes
-				f.expectTrue(writtenBytes <= 10*removedBytes, "the removal of %d bytes wrote %d", removedBytes, writtenBytes)
-				// New files take whatever the quota has regained.
-				for f.volumeID = uint64(100 + number); f.appendFile(files[0]) == nil; f.volumeID += 1000 {
-				}
-				initialBytes = f.disk.writtenBytes - writtenBytes
-				allocatedBytes := f.disk.computePackBytes()
-				f.expectTrue(allocatedBytes <= f.quota+f.quota/100, "the packs occupy %d bytes; the quota is %d", allocatedBytes, f.quota)
-			}
-			writtenBytes := f.disk.writtenBytes - initialBytes
-			f.expectTrue(writtenBytes <= 10*freedBytes && freedBytes >= removedBytes*3/4, "%d bytes were removed, %d freed and %d written", removedBytes, freedBytes, writtenBytes)
-		})
+		t.Run("large packs/"+failingOperation, func(t *testing.T) { checkRemovals(t, failingOperation, 3, 100, 40_000) })
+		t.Run("small packs/"+failingOperation, func(t *testing.T) { checkRemovals(t, failingOperation, 10, 40, 5000) })
 	}
+}
+
+// checkRemovals removes half of a full store's files in random order.
+func checkRemovals(t *testing.T, failingOperation string, volumeCount, fileCount, fileBytes int) {
+	f := newFixture(t)
+	files := f.fillQuota(uint64(volumeCount), fileCount, fileBytes)
+	f.failOperation(failingOperation, errors.ErrUnsupported)
+	initialBytes, removedBytes, freedBytes := f.disk.writtenBytes, int64(0), int64(0)
+	for _, number := range rand.New(rand.NewPCG(1, 0)).Perm(volumeCount * fileCount)[:volumeCount*fileCount/2] {
+		f.volumeID = uint64(1 + number/fileCount)
+		usedBytes := f.GetHealth().UsedBytes
+		f.expectCode(f.removeFile(files[number%fileCount]), link.CodeOK)
+		f.runBackgroundWork()
+		removedBytes, freedBytes = removedBytes+int64(fileBytes), freedBytes+usedBytes-f.GetHealth().UsedBytes
+		writtenBytes := f.disk.writtenBytes - initialBytes
+		f.expectTrue(writtenBytes <= 10*removedBytes, "the removal of %d bytes wrote %d", removedBytes, writtenBytes)
+		// New files take whatever the quota has regained.
+		for f.volumeID = uint64(100 + number); f.appendFile(files[0]) == nil; f.volumeID += 1000 {
+		}
+		initialBytes = f.disk.writtenBytes - writtenBytes
+		// The quota omits the rounding to sectors, and an index block for each volume's tombstones.
+		allocatedBytes, slackBytes := f.disk.computePackBytes(), int64(len(f.packs))*sectorSize+int64(volumeCount)*getBlockSize(0)
+		f.expectTrue(allocatedBytes <= f.quota+slackBytes, "the packs occupy %d bytes; the quota is %d", allocatedBytes, f.quota)
+	}
+	writtenBytes := f.disk.writtenBytes - initialBytes
+	f.expectTrue(writtenBytes <= 10*freedBytes && freedBytes >= removedBytes*3/4, "%d bytes were removed, %d freed and %d written", removedBytes, freedBytes, writtenBytes)
 }
 
 func TestHoleFreesQuotaWithoutCompaction(t *testing.T) {
