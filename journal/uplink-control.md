@@ -95,15 +95,53 @@ two measurements in a row agree. Ignoring short queues altogether was wrong: a p
 ## Kernel queues
 
 `--tbf-burst` replaces the emulated modem with the kernel's `tbf`, one hop from the peer, and the delay is then that of the household's echoes. It revealed
-[two faults](bugs/household-queue-fills.md). The table is the worst 95th percentile of a download, photos and both, at 2, 5 and 20 Mbit/s with eight gateways,
-in one run of 30 s each on three cores of a busy machine.
+[three faults](bugs/household-queue-fills.md). Each row has the scenarios `photos` and `mixed`, for 30 s on three new seeds, with old and new alternating.
+They ran on three cores of a machine with a load average of 200 to 550, which the echoes include. Delays are the median and the worst of the trials' 95th percentiles.
 
-| Bucket | Round trip | 67e65ec4 | Fixed |
-| --- | --- | --- | --- |
-| 4 kB | 0 ms | 506 ms | 17 ms |
-| 4 kB | 2 to 120 ms | 32 ms | 30 ms |
-| 128 KiB | 0 ms | 983 ms | 18 ms |
-| 128 KiB | 2 to 120 ms | 242 ms | 38 ms |
+```sh
+holdfast-lab household --pacers adaptive --scenarios photos,mixed --tbf-burst 131072 --uplinks 2,5,20 --round-trips 0s,40ms,120ms --seed 11
+```
+
+| Mbit/s, bucket, gateways | Round trip | Delay in ms, 67e65ec4 | Fixed | Utilization in `mixed` | Late photos |
+| --- | --- | --- | --- | --- | --- |
+| 2 to 20, 4 kB, 8 | 0 | 456, 507 | 12, 18 | 96 to 96% | 137 to 22 of 678 |
+| | 40 ms | 20, 32 | 20, 25 | 93 to 94% | 21 to 21 |
+| | 120 ms | 28, 38 | 28, **35** | 91 to 92% | 42 to 38 |
+| 2 to 20, 128 KiB, 8 | 0 | 637, 995 | 10, **80** | 97 to 97% | 196 to 23 of 678 |
+| | 40 ms | 24, 307 | 16, 29 | 96 to 96% | 22 to 24 |
+| | 120 ms | 42, 260 | 15, 26 | 95 to 95% | 31 to 25 |
+| 60, 32 KiB, 2 | 0 | 77, 343 | 13, 18 | 96 to 96% | 0 to 0 of 1,543 |
+| | 40 ms | 51, 104 | 21, 24 | 82 to 89% | 0 to **25** |
+| | 120 ms | 95, 145 | 22, 24 | 73 to 73% | 0 to **4** |
+| 100, 32 KiB, 8 (and one trial at 500) | 0 | 41, 71 | 18, 23 | 96 to 96% | 0 to 0 of 4,113 |
+| | 40 ms | 23, 27 | 23, **31** | 72 to 73% | 0 to 0 of 2,556 |
+| | 120 ms | 21, 24 | 24, 25 | 64 to **58%** | 7 to 0 |
+
+Of 145 trials, 80 exceeded 30 ms before and 8 do now. Late photos fell from 456 to 182 of 17,900.
+
+As real processes, 16 default peers of 3 to 155 Mbit/s served 32 reads of 1.2 MB a second to two gateways, behind buckets of 32 KiB without added delay. Their households' pooled
+95th percentile fell from 127, 370 and 116 ms to 11, 14 and 9 ms, and the worst household had 17, 30 and 28 ms. No read missed in either version, and the median read
+fell from 49 to 122 ms to 25 to 43 ms.
+
+| Change, by itself | Before | After |
+| --- | --- | --- |
+| Pace every path that leaves the host (4 kB bucket, round trip 0, 2 to 20 Mbit/s) | 490 to 504 ms | 10 to 18 ms |
+| Average delivered bytes over at least 20 ms, so that padding can fill a short path | First estimate at 500 Mbit/s: 9% | Not measured by itself |
+| Estimate the bucket (128 KiB, 2 and 5 Mbit/s) | 20 to 216 ms | 0 to 24 ms |
+| Take the modem's part of a delay from TCP's own round trip (60 Mbit/s, 1 or 2 gateways) | 11 to 104 ms | 8 to 39 ms |
+| The same while the capacity is unknown (2 gateways) | 15 to 39 ms; the first measurement failed in 4 of 6 trials at 5 ms | 10 to 24 ms; it failed in 0 of 16 |
+
+Two portable replacements for TCP's round trip failed. Believing every steady sample of a fast link gave up to 153 ms, and false alarms lowered the capacity to 27%.
+Believing those at over 88% of the capacity left up to 97 ms. A link that is on the peer's own subnet was not exempted, because a bridged shaper looks the same.
+
+### Misses
+
+- At 120 ms behind a small bucket, 6 of 18 trials had 31 to 35 ms, as before. Overlapping slow starts are the suspected cause; it was not traced.
+- One trial at 2 Mbit/s had 80 ms, which was not traced either. A bucket is known only once it has caused a queue, and is not stored across restarts.
+- Only Linux reports its round trip here. On Windows and macOS, a link above 32 Mbit/s whose connections are all busy keeps the delays of up to 104 ms.
+  `SIO_TCP_INFO` and `TCP_CONNECTION_INFO` would serve, but could not be tested.
+- A fast link that is now paced has the [small CUBIC windows](#misses) of a slow one. With two gateways at 60 Mbit/s that made photos late: 25 in one trial above, and 53 of 320 in an earlier one at 120 ms.
+- A gateway on the peer's own network is now paced with the uplink, and its samples can hide the modem's queue.
 
 ## Idle traffic
 
