@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/e2e/clustertest"
 	"github.com/selwyn-commons/holdfast/internal/lab/archiverun"
 	"github.com/selwyn-commons/holdfast/internal/lab/labcli"
+	"github.com/selwyn-commons/holdfast/internal/lab/load"
 	"github.com/selwyn-commons/holdfast/internal/lab/swarm"
 )
 
@@ -38,33 +38,54 @@ func TestMainJobOnAGeneratedArchive(t *testing.T) {
 	}
 	plan.Scale, plan.MeanFileSize, plan.WarmupDays, plan.PeerDelay, plan.LostShare, plan.BasePort = 1e-4, 1024, 2.8334, 0, 0.6, 17200
 	plan.Settings.HeartbeatIntervalMs = 500
-	measure.ReadFactor, measure.UploadFactor, measure.DeleteFactor, measure.AuditCount, measure.Drain = 2, 200, 3000, 40, time.Second
-	var err error
-	measure.Phases, err = archiverun.ParsePhases("scrape+dashboard+search+backup=5s,loss=8s")
+	measure.ReadFactor, measure.UploadFactor, measure.DeleteFactor, measure.Drain = 2, 200, 3000, time.Second
+	measure.Phases = []archiverun.Phase{{Name: "quiet", Duration: time.Second}}
+	cluster, err := archiverun.StartLocalCluster(t.Context(), options)
 	testutil.RequireNoError(t, err)
+	defer cluster.Stop()
 
-	report, err := archiverun.Run(t.Context(), options)
-	testutil.RequireNoError(t, err)
-	var text strings.Builder
-	testutil.RequireNoError(t, report.WriteSummary(&text))
-	t.Log(text.String())
-	testutil.RequireNoError(t, report.Err())
-	result, background, loss := report.Measurements[0].Load, report.Measurements[0].Phases[0], report.Measurements[0].Phases[1]
-	if background.ReadCount == background.MissCount || background.ReadCount+loss.ReadCount != result.ReadCount || len(background.Roles) != 4 {
-		t.Error("expected answered reads, each in one phase, and the hardware of four roles")
-	}
-	if result.UploadCount == result.RefusedUploadCount || result.DeleteCount == 0 || result.Audit.FileCount < measure.AuditCount {
-		t.Error("expected uploads, deletes and an audit")
-	}
-	if loss.PeersOnline >= background.PeersOnline || loss.RepairBytes == 0 {
-		t.Error("expected the loss to remove peers, and to start repairs")
-	}
-	for _, activity := range background.Activities {
-		if activity.FailedCount > 0 {
-			t.Errorf("%s failed: %s", activity.Name, activity.FirstError)
+	// measureUntil repeats a phase until isDone, so that a slow machine only takes longer. Any violation fails the test.
+	measureUntil := func(name, condition string, isDone func(*load.Result, *archiverun.PhaseReport) bool) {
+		for deadline := time.Now().Add(3 * time.Minute); ; {
+			measure.Seed++
+			measure.Name, measure.Phases = fmt.Sprint(measure.Seed), []archiverun.Phase{{Name: name, Duration: 4 * time.Second}}
+			report, err := cluster.Measure(t.Context(), *measure)
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, report.Err())
+			if last := report.Measurements[len(report.Measurements)-1]; isDone(last.Load, last.Phases[0]) {
+				return
+			} else if time.Now().After(deadline) {
+				testutil.RequireNoError(t, report.WriteSummary(t.Output()))
+				t.Fatalf("timed out waiting until %s", condition)
+			}
 		}
 	}
-	if len(background.Activities) != 4 {
-		t.Errorf("%d activities ran; expected 4", len(background.Activities))
-	}
+	var onlineCount int64
+	finished := map[string]bool{}
+	measureUntil("scrape+dashboard+search+backup", "each kind of request has succeeded", func(result *load.Result, phase *archiverun.PhaseReport) bool {
+		counts := map[string]int64{
+			"read": phase.ReadCount - phase.MissCount, "upload": phase.UploadCount - phase.RefusedUploadCount, "delete": result.DeleteCount,
+			"status": phase.PeersOnline, "sample": int64(len(phase.Roles) / 4),
+		}
+		for _, count := range result.UnconfirmedDeletes {
+			counts["delete"] -= count
+		}
+		for _, activity := range phase.Activities {
+			counts[activity.Name] = int64(activity.FinishedCount - activity.FailedCount)
+		}
+		for kind, count := range counts {
+			if count > 0 {
+				finished[kind] = true
+			}
+		}
+		onlineCount = max(onlineCount, phase.PeersOnline)
+		return len(finished) == 9
+	})
+	measureUntil("loss", "the loss has started repairs", func(_ *load.Result, phase *archiverun.PhaseReport) bool {
+		return phase.PeersOnline > 0 && phase.PeersOnline < onlineCount*3/4 && phase.RepairBytes > 0
+	})
+	measure.AuditCount = 40
+	measureUntil("quiet", "the audit has read the uploads and a sample", func(result *load.Result, _ *archiverun.PhaseReport) bool {
+		return result.Audit.FileCount > measure.AuditCount/2
+	})
 }

@@ -143,6 +143,27 @@ func (m *Machine) steerPeers(ctx context.Context, options *MeasureOptions) error
 	return signalAt(start.Add(options.Drain), returnSignal)
 }
 
+func (m *Machine) newGenerator(node Node, options *MeasureOptions, onRead func(load.ReadResult)) (*load.Generator, error) {
+	p := m.Plan
+	loadOptions := options.makeLoadOptions(p)
+	loadOptions.Gateways, loadOptions.Token, loadOptions.Slice = p.ListGatewayURLs(), p.GetToken(), p.getSlice(node)
+	loadOptions.OnRead, loadOptions.Logger = onRead, m.Logger
+	return load.NewGenerator(loadOptions)
+}
+
+// preparePopulation creates the uploads' bucket for the first generator, which then sends no request before its start time.
+func (m *Machine) preparePopulation(ctx context.Context, options *MeasureOptions) error {
+	generator, err := m.newGenerator(m.Plan.listNodes(RoleGenerator)[0], options, nil)
+	if err != nil {
+		return err
+	}
+	defer generator.CloseIdleConnections()
+	if _, err := generator.Preload(ctx); err != nil {
+		return err
+	}
+	return generator.SavePopulation(m.getDataPath(populationFileName))
+}
+
 func (m *Machine) generateLoad(ctx context.Context, node Node, options *MeasureOptions) error {
 	p := m.Plan
 	gateways, err := p.newClient(p.GetToken())
@@ -151,10 +172,7 @@ func (m *Machine) generateLoad(ctx context.Context, node Node, options *MeasureO
 	}
 	defer gateways.Close()
 	results := newPhaseRecorder(options.StartTime, options.Phases, gateways)
-	loadOptions := options.makeLoadOptions(p)
-	loadOptions.Gateways, loadOptions.Token, loadOptions.Slice = p.ListGatewayURLs(), p.GetToken(), p.getSlice(node)
-	loadOptions.OnRead, loadOptions.Logger = results.recordRead, m.Logger
-	generator, err := load.NewGenerator(loadOptions)
+	generator, err := m.newGenerator(node, options, results.recordRead)
 	if err != nil {
 		return err
 	}
@@ -182,7 +200,7 @@ func (m *Machine) generateLoad(ctx context.Context, node Node, options *MeasureO
 		return err
 	}
 	path := filepath.Join(m.OutputDirectory, options.Name+measurementSuffix)
-	measurement := Measurement{options.Name, node.getName(), loadOptions.Slice.Count, results.phases, result}
+	measurement := Measurement{options.Name, node.getName(), p.getSlice(node).Count, results.phases, result}
 	if err := fsutil.WriteJSONAtomic(path, measurement); err != nil {
 		return err
 	}

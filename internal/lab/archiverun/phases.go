@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// DefaultPhases gives each kind of background work its own phase, and then runs them all beside a mass repair.
-const DefaultPhases = "cold=20s,quiet=40s,scrape=40s,dashboard=30s,search=30s,backup=30s,loss=30s,quiet=40s," +
+// DefaultPhases gives each kind of background work its own phase, and then runs them all beside a mass repair. A quiet
+// phase precedes the loss, which makes the reads of large files late that began before it.
+const DefaultPhases = "cold=20s,quiet=40s,scrape=40s,dashboard=30s,search=30s,backup=30s,quiet=20s,loss=50s," +
 	"scrape+dashboard+search+backup=40s"
 
 const (

@@ -1,6 +1,7 @@
 package archiverun
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,8 +34,26 @@ type RunOptions struct {
 	Logger       *slog.Logger
 }
 
-// Run plans, serves and measures a cluster. This program must have the command "archive serve". A violation is in the report.
+// LocalCluster is a plan that runs on this machine alone.
+type LocalCluster struct {
+	machine *Machine
+	process *childprocess.Process
+	// running ends with the cause when Serve has exited.
+	running context.Context
+}
+
+// Run starts a cluster, measures it once, and stops it. A violation is in the report.
 func Run(ctx context.Context, options RunOptions) (*Report, error) {
+	cluster, err := StartLocalCluster(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Stop()
+	return cluster.Measure(ctx, options.Measure)
+}
+
+// StartLocalCluster returns once the cluster is ready. This program must have the command "archive serve". The caller must call Stop.
+func StartLocalCluster(ctx context.Context, options RunOptions) (*LocalCluster, error) {
 	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
 		return nil, fmt.Errorf("directory %s is not empty; a run needs a new one", options.Directory)
 	}
@@ -43,32 +62,55 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	machine := &Machine{
+	running, onExit := context.WithCancelCause(context.WithoutCancel(ctx))
+	c := &LocalCluster{running: running, machine: &Machine{
 		Plan: plan, Host: options.Host, Logger: options.Logger,
 		DataDirectory: filepath.Join(options.Directory, "data"), OutputDirectory: filepath.Join(options.Directory, "output"),
+	}}
+	if c.process, err = startServe(c.machine, options.Executable, onExit); err != nil {
+		return nil, err
 	}
-	defer os.RemoveAll(machine.DataDirectory)
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	process, err := startServe(machine, options.Executable, cancel)
+	options.Logger.Info("generating the archive", "files", plan.FileCount, "logs", c.machine.OutputDirectory)
+	ctx, cancel := context.WithTimeout(ctx, options.ReadyTimeout)
+	defer cancel()
+	err = c.runWhileServing(ctx, func(ctx context.Context) error {
+		if _, err := WaitUntilReady(ctx, plan, options.Logger); err != nil {
+			return err
+		}
+		return c.machine.preparePopulation(ctx, &options.Measure)
+	})
 	if err != nil {
+		c.Stop()
 		return nil, err
 	}
-	defer func() { _ = process.Stop(stopTimeout) }()
-	options.Logger.Info("generating the archive", "files", plan.FileCount, "copies", fmt.Sprintf("%.2f", plan.MeanCopyCount), "logs", machine.OutputDirectory)
-	readyContext, cancelWait := context.WithTimeout(ctx, options.ReadyTimeout)
-	defer cancelWait()
-	if _, err := WaitUntilReady(readyContext, plan, options.Logger); err != nil {
-		return nil, err
-	}
-	options.Measure.StartTime = time.Now().Add(startDelay).Truncate(time.Second)
-	if err := Measure(ctx, machine, options.Measure); ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	} else if err != nil && !errors.Is(err, errViolation) {
+	return c, nil
+}
+
+// runWhileServing cancels run if Serve exits, and then returns the cause of that.
+func (c *LocalCluster) runWhileServing(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.running, cancel)()
+	err := run(ctx)
+	return cmp.Or(context.Cause(c.running), err)
+}
+
+// Measure starts a measurement at once, and returns the report of all so far. options.NameShare must be that of the start.
+func (c *LocalCluster) Measure(ctx context.Context, options MeasureOptions) (*Report, error) {
+	options.StartTime = time.Now().Add(startDelay).Truncate(time.Second)
+	err := c.runWhileServing(ctx, func(ctx context.Context) error { return Measure(ctx, c.machine, options) })
+	if err != nil && !errors.Is(err, errViolation) {
 		return nil, err
 	}
 	syncutil.Sleep(ctx, sampleInterval) // The last phase needs the sample at its end.
-	return BuildReport(machine.OutputDirectory)
+	return BuildReport(c.machine.OutputDirectory)
+}
+
+// Stop ends every process, and removes the nodes' data.
+func (c *LocalCluster) Stop() {
+	if err := errors.Join(c.process.Stop(stopTimeout), os.RemoveAll(c.machine.DataDirectory)); err != nil {
+		c.machine.Logger.Warn("cannot remove the cluster", "error", err)
+	}
 }
 
 // startServe runs Serve in its own process, so that the generator's work is not mistaken for the machine's stalls.
