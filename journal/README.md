@@ -94,6 +94,7 @@ the [manual](../README.md#documentation) describes today's. [bugs/](bugs/) has t
 - [What /healthz says, and how a gateway stops](gateway-health.md)
 - [Slow gateways](slow-gateways.md)
 - [Stalls after a server fails](failover-stalls.md)
+- [Surviving the loss of a site](sites.md)
 - [Timeouts in the HTTP API and its client](http-timeouts.md)
 - [Admission by link capacity](link-admission.md)
 - [Presence, routing and finding leaders](presence.md)
