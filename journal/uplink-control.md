@@ -131,6 +131,9 @@ fell from 49 to 122 ms to 25 to 43 ms.
 | Take the modem's part of a delay from TCP's own round trip (60 Mbit/s, 1 or 2 gateways) | 11 to 104 ms | 8 to 39 ms |
 | The same while the capacity is unknown (2 gateways) | 15 to 39 ms; the first measurement failed in 4 of 6 trials at 5 ms | 10 to 24 ms; it failed in 0 of 16 |
 
+The first version ignored buckets under 20 ms of the rate. The property test found one of 18 ms that raised the delay to 39 ms at a round trip of 117 ms, so the limit is now 4 ms.
+That change came after the tables above. With it, 3 of the 18 trials at 120 ms and 4 kB exceeded 30 ms, with 33, 33 and 39.
+
 Two portable replacements for TCP's round trip failed. Believing every steady sample of a fast link gave up to 153 ms, and false alarms lowered the capacity to 27%.
 Believing those at over 88% of the capacity left up to 97 ms. A link that is on the peer's own subnet was not exempted, because a bridged shaper looks the same.
 

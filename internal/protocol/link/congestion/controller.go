@@ -304,7 +304,7 @@ func (c *Controller) updateCapacity(e *episode) {
 func (c *Controller) estimateBucket(e *episode, measured float64) {
 	isUnchanged := c.capacity == 0 || measured > (1-maxMeasurementError)*c.capacity && outlierShare*measured < c.capacity
 	bucketBytes := e.shaper.computeExcessBytes(measured, e.departedAt)
-	if e.isSevere && isUnchanged && bucketBytes > max(measured*severeDelay.Seconds(), 3*packetSize) {
+	if e.isSevere && isUnchanged && bucketBytes > measured*mildDelay.Seconds()/2 {
 		c.shaper.bucketBytes, c.provenRate = min(max(c.shaper.bucketBytes, bucketBytes), maxShaperBytes), 0
 	}
 }
