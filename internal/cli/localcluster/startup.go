@@ -71,6 +71,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.waitForSites(ctx); err != nil {
+		return err
+	}
 	return c.WriteManifest()
 }
 
