@@ -69,3 +69,23 @@ A routine part that began between two batches would have blocked the lane for a 
 **Earlier peers** all send a deadline that passed an hour ago before everything else, so the gateway uses that, and divides the time itself.
 After 2 s it lets the running reads end. If a read that began alone found clients' bytes in the peer's queue, it then pauses for a quarter of that time.
 Unlike the reverted attempt, no read ever yields, so the clients cannot take more than the pause. Their bytes come in bursts, so photos from such a peer are late.
+
+## Its cost after a mass departure
+
+I had assumed that few peers send last copies at a time, so that their other reads can move. `holdfast-lab archive run --scale 0.01` shows otherwise.
+When 30% of the peers leave in an evening, 0.2% of the files have no online holder, so many more have one, and probably most peers hold such a volume. The reads then lack the uplinks that they need.
+
+Real processes on a busy machine, with files and uplinks scaled to 8 KiB, one coordinator and one gateway, one run each. Cells are the misses in 10,000 reads. About 23 are files without an online holder.
+
+| Last copies get | In the 30 s of the loss | In the next 20 s |
+| --- | --- | --- |
+| Four fifths, with files of 64 KiB | 2,660 | 3,610 |
+| Five ninths beside reads that can still be in time, and otherwise four fifths | 886 | 1,760 |
+| The background's share | 48 | 56 |
+| The same, without extra destinations and probes, on busier cores | 415 | 250 |
+
+The second and third ran at the same time. Another model's run of the first, with 8 KiB and four gateways, had 2,374. Two runs on saturated cores missed half of the reads or more, with either share.
+So the share causes these misses, and the other repairs and the extra destinations do not. Even five ninths cost 9 to 18%.
+
+The four fifths stay, because a lost file ranks above a late read, and the smaller share was not tried on the case that needs 76%.
+What should be tried next is a limit on how many sources use the share at once, such as a tenth of the uplinks, for the holders most likely to leave. That gives up the guarantee for the others.
