@@ -91,9 +91,10 @@ These runs have a hundredth of the archive, on `df730ee4` unless noted, and used
 | **Without repair** (`floor` 1) | **11**, nearly all of files without an online holder |
 | No loss, but 1.6 times the reads, which is the same share of the uplinks | 22 |
 | Without the link's reserved share for last copies, on `de605322` | 2,887. This shows nothing, since the gateway then divides the time in the same ratio. |
+| **With last copies read in the background,** in a patched `de605322` | **13**, while repair copies 0.7 MB/s |
 
 The first guess was that tiny files cause it, because they cannot be fetched from several holders at once. The second was that the remaining uplinks do not suffice. The runs refute both.
-Last copies get four fifths of their source's uplink, and after such a loss nearly every peer has some. That is the probable cause, and was not isolated here.
+The cause is that last copies get four fifths of their source's uplink, which in such a loss delays the reads of all its other files. What the background order costs the last copies themselves was not measured.
 
 ### What no design can avoid
 
