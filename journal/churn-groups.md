@@ -158,3 +158,14 @@ Outages start at 00:00, 06:00, 12:00 and 18:00 UTC on different days; the plot s
 | Third ISP | 8% | 5.7 / 0.0 | 87 / 28 | 0 / 0 | 10 / 18 |
 
 Without labels, only the data that is stored or repaired after a zone's or an ISP's first outage is spread over it. `--strip-labels 1 --observed-day 4.3` measures that case.
+
+## An undeclared ISP's outage, after repairs got further destinations
+
+`TestObservedOutageProtectsAgainstUndeclaredISP` began to fail, because its one trace no longer had an unreachable file without the observation. These are its settings on six traces, simulated, in unreachable ppm during the outage of an ISP that the cluster has never seen fail:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 67e65ec4 | 72 | 88 | 116 | 0 | 972 | 346 |
+| With further destinations and free space | 0 | 104 | 1,075 | 91 | 870 | 747 |
+
+After one observed outage, all twelve are 0. One volume is 360 to 1,070 ppm here, so single traces are noise. But the sum rose from 1,594 to 2,887, and six traces cannot tell whether that is real. It was not traced. The test now takes three traces, and also requires that the repair bytes fall by half in each.

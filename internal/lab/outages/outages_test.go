@@ -28,20 +28,30 @@ func TestLosingLargestZoneLeavesFewerFilesUnreachableThanCarbonite(t *testing.T)
 	}
 }
 
+// Only a few volumes have every holder at one ISP, and some traces have none, so the test sums several traces.
 func TestObservedOutageProtectsAgainstUndeclaredISP(t *testing.T) {
-	source := trace.Generate(trace.GenerateOptions{PeerCount: 400, Days: 11, Seed: 1, HasTrueLabels: true})
 	options := newTestOptions()
 	options.Baselines, options.ZoneCount, options.ISPCount, options.Simulation.Scenario.StripLabels = nil, 0, 1, 1
-	var unavailablePPM []float64
-	for _, options.ObservedDay = range []float64{0, 4.5} {
-		report, err := Run(t.Context(), source, options)
-		if err != nil {
-			t.Fatal(err)
+	var unobservedPPM float64
+	for seed := uint64(1); seed <= 3; seed++ {
+		source := trace.Generate(trace.GenerateOptions{PeerCount: 400, Days: 11, Seed: seed, HasTrueLabels: true})
+		var unavailablePPM, repairPercent []float64
+		for _, options.ObservedDay = range []float64{0, 4.5} {
+			report, err := Run(t.Context(), source, options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			outage := report.Results[0].Outages[0]
+			unavailablePPM, repairPercent = append(unavailablePPM, outage.UnavailablePPM), append(repairPercent, outage.RepairPercent)
 		}
-		unavailablePPM = append(unavailablePPM, report.Results[0].Outages[0].UnavailablePPM)
+		if unavailablePPM[1] > unavailablePPM[0]/2 || repairPercent[1] >= repairPercent[0]/2 {
+			t.Errorf("seed %d: without and with an observed outage, unreachable ppm are %v and repair percentages %v; expected both to fall by half",
+				seed, unavailablePPM, repairPercent)
+		}
+		unobservedPPM += unavailablePPM[0]
 	}
-	if unavailablePPM[1] >= unavailablePPM[0]/2 {
-		t.Errorf("unreachable ppm without and with an observed outage are %v; expected a fall by half", unavailablePPM)
+	if unobservedPPM == 0 {
+		t.Error("no file is unreachable without an observed outage; expected traces in which the protection matters")
 	}
 }
 
