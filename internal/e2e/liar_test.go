@@ -52,6 +52,10 @@ func (p *lyingPeer) newMux() *link.Mux {
 	wire.AppendFiles.HandleWithPayload(mux, func(_ context.Context, request *wire.AppendFilesRequest, _ []byte) (*wire.AppendFilesResponse, []byte, error) {
 		return &wire.AppendFilesResponse{Statuses: make([]*wire.ItemStatus, len(request.Files))}, nil, nil
 	})
+	// A repair asks an active holder for its contact ID before it writes.
+	wire.ListDamagedCopies.Handle(mux, func(context.Context, *wire.DamagedCopiesRequest) (*wire.DamagedCopiesResponse, error) {
+		return nil, nil
+	})
 	everything := []byte(seqset.Range(0, seqset.MaxValue))
 	wire.Activate.Handle(mux, func(context.Context, *wire.PlacementRequest) (*wire.VolumeInventory, error) {
 		return &wire.VolumeInventory{Generations: everything}, nil
