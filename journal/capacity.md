@@ -23,7 +23,7 @@ Availability fails long before the disks are full, because the stable peers fill
 
 The needed copies follow the measured online share, since home computers collect about ten copies and always-on peers eight. Its one constant was chosen on seeds 101 and 102 with 500 peers: 0.015% gave 499 and 532 TB with 16 and 9 ppm, 0.022% gave 521 and 556 TB with 18 and 10, and 0.03% gave 541 and 578 TB with 21 and 11.
 
-- **Few peers.** That formula gives 0 for fewer than 12 peers. But a peer with space for all files never lacks room for a repair. So the capacity is at least what three such peers hold, and one tiny peer cannot block a small cluster. With more peers it takes `floor` of them, or new files with three copies would be repaired into the small peers' space.
+- **Few peers.** That formula gives 0 for fewer than 12 peers. But a peer with space for all files never lacks room for a repair. So the capacity is at least what three such peers hold, and one tiny peer cannot block a small cluster. That holds [for any number of peers](bugs/further-peer-lowers-capacity.md), or a further one would lower the capacity.
 - **A wrong start.** The first version also let only those large peers take uploads beyond the first bound. That changed nothing, because repair then filled the small ones, and it was deleted.
 - **Absent peers** count for a day, or while their absence is ordinary. Counting them until their expiry would, by calculation, admit 28 MB in the tester's run, whose 16 peers hold 22 at eight copies.
 - **The files' size.** The prototype multiplied its own shard's by the shard count, so one video would have closed a shard of a small cluster. Every replica now keeps a total, and a coordinator sums its own. The total includes pending uploads, or parallel ones would all pass the check. A check is one read for each shard.

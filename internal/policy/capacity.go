@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -9,7 +10,7 @@ import (
 const (
 	// unlimitedSpace stands for the space of a peer that has neither reported any nor declared a quota.
 	unlimitedSpace = 1 << 56
-	// A peer reports its space itself. So beyond maxTrustedSpace, only maxSpaceRatio times the median peer's counts.
+	// A peer reports its space itself. So beyond maxTrustedSpace, only maxSpaceRatio times the third-largest counts.
 	maxTrustedSpace = 4 * maxShareCapacity
 	maxSpaceRatio   = 10
 	// A file needs the number of copies with which as many random peers are all offline for copyOfflineShare of the time.
@@ -29,10 +30,8 @@ type Capacity struct {
 	SpaceBytes int64
 	PeerCount  int
 
-	// hasFewPeers is set if fewer than CopyCount peers would remain after a mass departure.
-	hasFewPeers bool
-	// repairBytes has the part of each peer's space that routine repairs may fill, ascending. repairSums[i] is the sum of the first i.
-	repairBytes, repairSums []float64
+	// repairSpace has the part of each peer's space that routine repairs may fill.
+	repairSpace spaceTable
 }
 
 var unlimitedCapacity = &Capacity{LimitBytes: math.MaxInt64}
@@ -54,37 +53,46 @@ func (p *Population) SetWithdrawn(index PeerIndex, isWithdrawn bool) {
 }
 
 // UpdateCapacity derives the capacity from the peers' space and availability. It sorts all peers, and needs exclusive access.
-// An absent peer counts for as long as repair counts on its copies.
+// An absent peer counts for as long as repair counts on its copies. A further peer or a larger quota never lowers
+// LimitBytes: each bound is a sum or an order statistic of terms that depend on one peer alone.
 func (p *Population) UpdateCapacity() {
-	var members []PeerIndex
-	var spaces []int64
+	type member struct {
+		spaceBytes int64
+		copyWeight float64
+	}
+	var members []member
+	referenceShare := math.Pow(copyOfflineShare, 1/(float64(p.settings.Target)+float64(p.settings.Spare)/2))
 	for index := range PeerIndex(len(p.peers)) {
 		// A holder that only the catalog names, as after a restore, has an unknown space, and must not cause a refusal.
 		isUnknownHolder := p.statuses[index].presence == Offline && p.getTotalSpace(index) == unlimitedSpace
 		if peer := &p.peers[index]; (peer.hasBeenOnline || isUnknownHolder) && !peer.isWithdrawn && !p.mayBeLost(index) {
-			members, spaces = append(members, index), append(spaces, p.getTotalSpace(index))
+			members = append(members, member{p.getTotalSpace(index), p.computeCopyWeight(index, referenceShare)})
 		}
 	}
 	if p.capacity = unlimitedCapacity; len(members) < RequiredGroupCount || p.settings.isBaseline() {
 		return
 	}
-	slices.Sort(spaces)
-	maxSpace := max(maxTrustedSpace, maxSpaceRatio*spaces[len(spaces)/2])
-	c := &Capacity{CopyCount: p.estimateCopyCount(members, maxSpace), PeerCount: len(members), repairSums: make([]float64, 1, len(spaces)+1)}
-	for position, space := range spaces {
-		c.SpaceBytes = min(c.SpaceBytes+space, unlimitedSpace)
-		c.repairBytes = append(c.repairBytes, float64(min(space, maxSpace))*(1-UrgencyRoutine.GetKeptFreeShare(false)))
-		c.repairSums = append(c.repairSums, c.repairSums[position]+c.repairBytes[position])
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.spaceBytes, b.spaceBytes) })
+	largeSpace := members[len(members)-RequiredGroupCount].spaceBytes
+	maxSpace := max(maxTrustedSpace, maxSpaceRatio*largeSpace)
+	c := &Capacity{PeerCount: len(members)}
+	var weightedSpace spaceTable
+	for _, member := range members {
+		c.SpaceBytes = min(c.SpaceBytes+member.spaceBytes, unlimitedSpace)
+		repairBytes := float64(min(member.spaceBytes, maxSpace)) * (1 - UrgencyRoutine.GetKeptFreeShare(false))
+		c.repairSpace.addPeer(repairBytes, 1)
+		weightedSpace.addPeer(repairBytes, member.copyWeight)
 	}
-	requiredCount := c.CopyCount / (1 - massDepartureShare)
-	c.hasFewPeers = float64(len(members)) < requiredCount
-	// Files also stay safe while Floor peers each have space for all of them, whatever the smaller ones have. With few peers, three suffice.
-	largeCount := max(min(p.settings.Floor, len(spaces)), RequiredGroupCount)
-	if c.hasFewPeers {
-		largeCount = RequiredGroupCount
+	target, maxCount := float64(p.settings.Target), float64(p.settings.Target+p.settings.Spare)
+	c.CopyCount = target
+	if totalBytes := c.repairSpace.total.bytes; totalBytes > 0 {
+		c.CopyCount = min(max(target*(totalBytes/weightedSpace.total.bytes), target), maxCount)
 	}
-	largeSpace := spaces[len(spaces)-largeCount]
-	if c.LimitBytes = max(c.findLargestSize(requiredCount), computeUploadSpace(largeSpace)); largeSpace == unlimitedSpace {
+	// Files need copies whose weights add up to target, but at least target and at most maxCount of them.
+	c.LimitBytes = max(weightedSpace.findLargestSize(target), c.repairSpace.findLargestSize(maxCount))
+	c.LimitBytes = min(c.LimitBytes, c.repairSpace.findLargestSize(target))
+	// Three peers suffice for a cluster, so what they can each hold is accepted whatever the smaller ones have.
+	if c.LimitBytes = max(c.LimitBytes, computeUploadSpace(largeSpace)); largeSpace == unlimitedSpace {
 		c.LimitBytes = math.MaxInt64
 	}
 	p.capacity = c
@@ -96,50 +104,27 @@ func computeUploadSpace(spaceBytes int64) int64 {
 	return spaceBytes - reserveBytes + reserveBytes/uploadOverlapDivisor
 }
 
-// estimateCopyCount weighs each peer by its space, because that decides where the copies are once the disks fill.
-func (p *Population) estimateCopyCount(members []PeerIndex, maxSpace int64) float64 {
-	var offlineSpace, totalSpace float64
-	for _, index := range members {
-		if history := &p.peers[index].history; p.peers[index].forecast.observedHours >= establishedHours {
-			space := float64(min(p.getTotalSpace(index), maxSpace))
-			totalSpace += space
-			offlineSpace += space * max(1-float64(history.onlineHours.sum()/history.observedHours.sum()), 0)
-		}
+// computeCopyWeight returns the value of a copy on a peer, where Target copies of weight 1 reach copyOfflineShare.
+// It is proportional to the tangent of -log(offline share) at referenceShare, so the mean weight of many peers is that
+// of their mean offline share, and the few stable ones do not dominate it.
+func (p *Population) computeCopyWeight(index PeerIndex, referenceShare float64) float64 {
+	peer := &p.peers[index]
+	if peer.forecast.observedHours < establishedHours {
+		return 1
 	}
-	target := float64(p.settings.Target)
-	if offlineSpace == 0 {
-		return target
-	}
-	count := math.Log(copyOfflineShare) / math.Log(min(offlineSpace/totalSpace, 0.99))
-	return min(max(count, target), target+float64(p.settings.Spare))
-}
-
-// countFittingCopies returns the mean number of copies of storedBytes for which the peers have space. Each holds at most one.
-func (c *Capacity) countFittingCopies(storedBytes float64) float64 {
-	smallCount, _ := slices.BinarySearch(c.repairBytes, storedBytes)
-	return c.repairSums[smallCount]/storedBytes + float64(len(c.repairBytes)-smallCount)
-}
-
-// findLargestSize returns the largest size of which copyCount copies fit, or 0.
-func (c *Capacity) findLargestSize(copyCount float64) int64 {
-	low, high := int64(0), int64(unlimitedSpace)
-	for low < high {
-		if middle := high - (high-low)/2; c.countFittingCopies(float64(middle)) >= copyCount {
-			low = middle
-		} else {
-			high = middle - 1
-		}
-	}
-	return low
+	offlineShare := max(1-float64(peer.history.onlineHours.sum()/peer.history.observedHours.sum()), 0)
+	tangent := 1 - math.Log(referenceShare) - offlineShare/referenceShare
+	return max(tangent, 0) * float64(p.settings.Target) / -math.Log(copyOfflineShare)
 }
 
 // EstimateRepairableLoss returns the largest share of the peers after whose loss the others have space for CopyCount copies of
 // storedBytes. It is 1 where the number of peers limits the copies, and not their space.
 func (c *Capacity) EstimateRepairableLoss(storedBytes int64) float64 {
-	if storedBytes <= 0 || c.LimitBytes == math.MaxInt64 || c.hasFewPeers && storedBytes <= c.LimitBytes {
+	hasFewPeers := float64(c.PeerCount)*(1-massDepartureShare) < c.CopyCount
+	if storedBytes <= 0 || c.LimitBytes == math.MaxInt64 || hasFewPeers && storedBytes <= c.LimitBytes {
 		return 1
 	}
-	return max(1-c.CopyCount/c.countFittingCopies(float64(storedBytes)), 0)
+	return max(1-c.CopyCount/c.repairSpace.countFittingCopies(float64(storedBytes)), 0)
 }
 
 // CheckUpload returns an error that names the cause if the stored files need the space that an upload would take.

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -37,8 +38,9 @@ func TestCapacityLeavesRoomForMassDeparture(t *testing.T) {
 		"eleven peers":                     {repeatSpace(11, 100), 91.25},
 		"few peers, of which some tiny":    {append(repeatSpace(3, 100), 1, 1, 1, 1, 1), 91.25},
 		"floor large peers among tiny":     {append(repeatSpace(6, 100), repeatSpace(20, 1)...), 91.25},
-		"three large peers among tiny":     {append(repeatSpace(3, 100), repeatSpace(20, 1)...), 20 * 0.925 / (8/0.7 - 3)},
-		"five peers claim a petabyte":      {append(repeatSpace(5, 1e6), repeatSpace(1000, 100)...), (1000*100 + 5*2000) * 0.7 * 0.925 / 8},
+		"three large peers among tiny":     {append(repeatSpace(3, 100), repeatSpace(20, 1)...), 91.25},
+		"a twelfth, small peer":            {append(repeatSpace(5, 500), repeatSpace(7, 50)...), 456.25},
+		"two peers claim a petabyte":       {append(repeatSpace(2, 1e6), repeatSpace(1000, 100)...), (1000*100 + 2*2000) * 0.7 * 0.925 / 8},
 		"each peer holds one copy at most": {append(repeatSpace(2, 2000), repeatSpace(50, 100)...), 50 * 92.5 / (8/0.7 - 2)},
 	} {
 		if actual := getLimitGigabytes(newPopulationWithSpace(test.spaces...)); math.Abs(actual-test.expected) > 0.01 {
@@ -125,5 +127,46 @@ func TestHoldersWithoutHistoryLiftLimitForOneDay(t *testing.T) {
 	}
 	if population.Advance(day); getLimitGigabytes(population) != expected {
 		t.Errorf("the limit is %v GB after a day; expected %v", getLimitGigabytes(population), expected)
+	}
+}
+
+func TestFurtherPeerOrLargerQuotaNeverLowersLimit(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		settings := []Settings{highFloorSettings, {Target: 4, Spare: 2, Floor: 3, DepartureTimeout: 3 * day}}[seed%2]
+		const peerCount = 40
+		population := newOnlinePopulation(settings, peerCount)
+		onlineHours := make([]int, peerCount)
+		for index := range onlineHours {
+			onlineHours[index] = 2 + random.IntN(23)
+			population.SetWithdrawn(PeerIndex(index), index >= RequiredGroupCount)
+		}
+		// A third of the seeds have no established history.
+		replaySchedule(population, time.Duration(seed%3)*4*day, time.Hour, func(index int, now time.Duration) bool {
+			return int(now/time.Hour)%24 < onlineHours[index]
+		})
+		spaces, sizeClasses := make([]int64, peerCount), []int64{5, 50, 500, 8000}[:2+random.IntN(3)]
+		raiseSpace := func(index int) {
+			spaces[index] += sizeClasses[random.IntN(len(sizeClasses))] * gigabyte
+			population.SetSpace(PeerIndex(index), 0, spaces[index])
+		}
+		for index := range spaces {
+			raiseSpace(index)
+		}
+		previous := getLimitGigabytes(population)
+		checkLimit := func(change string, index int) {
+			actual := getLimitGigabytes(population)
+			if actual < previous*(1-1e-9) { // The tolerance is for rounding in the sums.
+				t.Fatalf("seed %d: %s %d lowers the limit from %v to %v GB", seed, change, index, previous, actual)
+			}
+			previous = actual
+		}
+		for index := RequiredGroupCount; index < peerCount; index++ {
+			population.SetWithdrawn(PeerIndex(index), false)
+			checkLimit("the addition of peer", index)
+			raisedIndex := random.IntN(index + 1)
+			raiseSpace(raisedIndex)
+			checkLimit("a larger quota of peer", raisedIndex)
+		}
 	}
 }
