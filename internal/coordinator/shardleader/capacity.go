@@ -18,10 +18,10 @@ func (a *shardAccess) getStoredBytes() int64 {
 }
 
 // checkStoredBytes refuses new content whose space the stored files need. It visits no volume and no peer.
-func (a *shardAccess) checkStoredBytes(sealedSize int64) (err error) {
-	storedBytes := a.getStoredBytes()
+func (a *shardAccess) checkStoredBytes(request *wire.BeginUploadRequest) (err error) {
+	storedBytes, addedBytes := a.getStoredBytes(), max(request.SealedSize-request.SealedPartBytes, 0)
 	a.PeerTable.Read(func(table *peertable.Table) {
-		err = table.Population.GetCapacity().CheckUpload(storedBytes, sealedSize)
+		err = table.Population.GetCapacity().CheckUpload(storedBytes, addedBytes)
 	})
 	if err != nil {
 		return link.Errorf(link.CodeUnavailable, "%v", err)

@@ -70,3 +70,20 @@ func TestUploadGetsTargetCopiesWhereFewPeersHaveRoomForWholeVolume(t *testing.T)
 		}
 	})
 }
+
+func TestRetryOfPendingUploadCountsOnce(t *testing.T) {
+	runSimulation(t, layout{20, 10, 8, 4}, func(s *simulation) {
+		s.setSpace(10*volumeFileSize, s.peers...)
+		s.uploadFiles(15, volumeFileSize)
+		// The first attempt takes the last room. Another credential must not learn that its content is pending.
+		for attempt, accessKey := range []string{"writer", "writer", "other"} {
+			request := &wire.BeginUploadRequest{FileId: make([]byte, 32), SealedSize: volumeFileSize, RequiresCapacity: true, AccessKey: &accessKey}
+			err := s.leader.Load().checkCapacity(request)
+			if (err == nil) != (accessKey == "writer") {
+				s.t.Errorf("attempt %d, by %q, returned %v; expected a refusal only for \"other\"", attempt, accessKey, err)
+			}
+			_, err = s.leader.Load().BeginUpload(s.t.Context(), request)
+			s.require(err)
+		}
+	})
+}

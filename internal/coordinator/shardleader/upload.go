@@ -67,12 +67,16 @@ func (u *uploadService) planIntent(file *catalogpb.FileRecord, failedPeerIDs []u
 	return plan
 }
 
-// checkCapacity implements wire.BeginUploadRequest.RequiresCapacity. Its result does not depend on the file's ID.
+// checkCapacity implements wire.BeginUploadRequest.RequiresCapacity. Its result does not depend on the file's ID,
+// except that it passes the retry of the credential's own pending upload, which the stored bytes already include.
 func (u *uploadService) checkCapacity(request *wire.BeginUploadRequest) (err error) {
 	if !request.RequiresCapacity {
 		return nil
 	}
-	if err := u.checkStoredBytes(request.SealedSize); err != nil {
+	if isRetry, err := u.hasPendingAttempt(request); isRetry || err != nil {
+		return err
+	}
+	if err := u.checkStoredBytes(request); err != nil {
 		return err
 	}
 	u.placer.plan(func(*peertable.Table) { _, err = u.placer.planner.SelectHolders(request.SealedSize) })
@@ -109,7 +113,7 @@ func (u *uploadService) prepareGeneration(
 	request *wire.BeginUploadRequest, file *catalogpb.FileRecord, refused *wire.FileVersion, respond func(*catalogpb.FileRecord) (*wire.ShardWriteResult, error),
 ) (_ preparedWrite, err error) {
 	// The replacement of a generation adds no content.
-	if err := u.checkStoredBytes(request.SealedSize); err != nil && refused == nil {
+	if err := u.checkStoredBytes(request); err != nil && refused == nil {
 		return preparedWrite{}, err
 	}
 	var volume *openVolume

@@ -43,3 +43,21 @@ func (u *uploadService) recordAttempt(request *wire.BeginUploadRequest, file *ca
 	table.attempts[attempt] = struct{}{}
 	return isRetry
 }
+
+// hasPendingAttempt reports whether the file's pending generation has had an intent with request.AccessKey.
+func (u *uploadService) hasPendingAttempt(request *wire.BeginUploadRequest) (bool, error) {
+	if request.AccessKey == nil {
+		return false, nil
+	}
+	file, err := u.readFile(request.FileId)
+	if err != nil {
+		return false, err
+	}
+	if file = u.Shard.GetUploadRecord(file); file.State != catalogpb.FileRecord_STATE_PENDING || !u.isPublished(file) {
+		return false, nil
+	}
+	u.attemptTable.mutex.Lock()
+	defer u.attemptTable.mutex.Unlock()
+	_, isFound := u.attemptTable.attempts[uploadAttempt{uploadKey{file.VolumeId, file.Generation}, *request.AccessKey}]
+	return isFound, nil
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/selwyn-commons/holdfast/internal/gateway"
 	"github.com/selwyn-commons/holdfast/internal/gateway/auth"
+	"github.com/selwyn-commons/holdfast/internal/protocol/crypt"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
@@ -197,6 +198,19 @@ func IsWholeFile(parts []*Object) bool {
 	return offset == parts[0].FileSize
 }
 
+// sumSealedPartBytes returns the sealed size of the distinct files that are whole parts. The file of a proper slice
+// belongs to another object, and so outlasts the completion.
+func sumSealedPartBytes(parts []*Object) (sealedBytes int64) {
+	isCounted := map[string]bool{}
+	for _, part := range parts {
+		if part.Size == part.FileSize && !isCounted[string(part.Sha256)] {
+			isCounted[string(part.Sha256)] = true
+			sealedBytes += crypt.ComputeSealedSize(part.Size)
+		}
+	}
+	return sealedBytes
+}
+
 // CompleteUpload joins parts into one file, names it and ends the upload. It takes as long as reading and
 // uploading the object, unless the parts are the consecutive slices of one file that has enough copies.
 func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, completion Completion) (*Object, error) {
@@ -224,6 +238,7 @@ func (s *Store) CompleteUpload(ctx context.Context, name Name, uploadID string, 
 	}
 	if write.upload != nil {
 		defer write.upload.Close()
+		write.upload.SealedPartBytes = sumSealedPartBytes(completion.Parts)
 	}
 	if err == nil && completion.Digest != nil {
 		err = completion.Verify()

@@ -40,6 +40,8 @@ type Upload struct {
 	FoundGeneration uint64
 	// IsPart is that of wire.CommitUploadRequest.
 	IsPart bool
+	// SealedPartBytes is that of wire.BeginUploadRequest.
+	SealedPartBytes int64
 	// The bytes are in data or in spooled.
 	data          []byte
 	spooled       *spoolFile

@@ -85,6 +85,7 @@ func (u *Uploader) StoreOnce(ctx context.Context, upload *Upload, reference, req
 				session = u.startSession(shard, id, sealer)
 			}
 			session.requestKey, session.probedAt, session.isPart = requestKey, probedAt, upload.IsPart
+			session.sealedPartBytes = upload.SealedPartBytes
 			if created, err = session.run(ctx, key, reference); link.GetCode(err) != link.CodeAborted || ctx.Err() != nil {
 				break
 			}
@@ -126,8 +127,9 @@ type uploadSession struct {
 	requestKey []byte
 	// probedAt is when the client last passed a probe, or zero.
 	probedAt time.Time
-	// isPart is of the current request. The body may be an earlier one's.
-	isPart bool
+	// isPart and sealedPartBytes are of the current request. The body may be an earlier one's.
+	isPart          bool
+	sealedPartBytes int64
 
 	// volumeID, file, isKnown and isRetry are set by the first BeginUpload.
 	isKnown, isRetry bool
@@ -283,6 +285,7 @@ func (s *uploadSession) newIntentRequest(ctx context.Context) *wire.BeginUploadR
 	request := &wire.BeginUploadRequest{
 		Shard: s.shard.Index, FileId: s.id[:], SealedSize: crypt.ComputeSealedSize(s.size), FailedPeerIds: s.failedPeerIDs,
 		LatePeerIds: s.uploader.config.Health.ListLatePeers(time.Now()), RequestKey: s.requestKey, SilentSinceMs: s.getSilenceStartMs(ctx),
+		SealedPartBytes: s.sealedPartBytes,
 	}
 	if s.size > maxSharedFileBytes {
 		request.AccessKey = new(getAccessKey(ctx))

@@ -477,9 +477,11 @@ type BeginUploadRequest struct {
 	// As in CommitUploadRequest. A batch answers a refused upload with CommitUploadResponse.is_deleted_in_silence.
 	SilentSinceMs int64 `protobuf:"varint,22,opt,name=silent_since_ms,json=silentSinceMs,proto3" json:"silent_since_ms,omitempty"`
 	// Set for an upload whose writes may outlast its client.
-	AccessKey     *string `protobuf:"bytes,700,opt,name=access_key,json=accessKey,proto3,oneof" json:"access_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccessKey *string `protobuf:"bytes,700,opt,name=access_key,json=accessKey,proto3,oneof" json:"access_key,omitempty"`
+	// The sealed size of the parts that this file replaces, which the capacity already counts.
+	SealedPartBytes int64 `protobuf:"varint,23,opt,name=sealed_part_bytes,json=sealedPartBytes,proto3" json:"sealed_part_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BeginUploadRequest) Reset() {
@@ -573,6 +575,13 @@ func (x *BeginUploadRequest) GetAccessKey() string {
 		return *x.AccessKey
 	}
 	return ""
+}
+
+func (x *BeginUploadRequest) GetSealedPartBytes() int64 {
+	if x != nil {
+		return x.SealedPartBytes
+	}
+	return 0
 }
 
 type BeginUploadResponse struct {
@@ -1898,7 +1907,7 @@ const file_wire_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\xda\x02\n" +
+	"\x11reference_version\x18\x03 \x01(\x04R\x10referenceVersion\"\x86\x03\n" +
 	"\x12BeginUploadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\fR\x06fileId\x12\x1f\n" +
@@ -1911,7 +1920,8 @@ const file_wire_shard_proto_rawDesc = "" +
 	"requestKey\x12&\n" +
 	"\x0fsilent_since_ms\x18\x16 \x01(\x03R\rsilentSinceMs\x12#\n" +
 	"\n" +
-	"access_key\x18\xbc\x05 \x01(\tH\x00R\taccessKey\x88\x01\x01B\r\n" +
+	"access_key\x18\xbc\x05 \x01(\tH\x00R\taccessKey\x88\x01\x01\x12*\n" +
+	"\x11sealed_part_bytes\x18\x17 \x01(\x03R\x0fsealedPartBytesB\r\n" +
 	"\v_access_key\"\xc7\x01\n" +
 	"\x13BeginUploadResponse\x12\x1a\n" +
 	"\bis_retry\x18\xbc\x05 \x01(\bR\aisRetry\x12\x1b\n" +
