@@ -78,3 +78,20 @@ The next step would be to move the four calls of a read-back into the gateway, a
 so the likely cause is a removal request that still had the holder's task slot. An expired holder now has its own; `TestRejoinDoesNotWaitForRemovalFromBeforeExpiry` fails without that.
 
 **Rejected.** Running the listing beside the second proof saved a step, but failed `TestReadBackFromReplacedPacksPermitsNoRemovalOfLaterFile` in 2 of 300 runs.
+
+## Checks afterwards
+
+`make check` itself was not run. These ran once each, on real processes, on a machine whose load average was 170 to 550. Each seed had two cores, 150 s of faults, at most 4,000 reads a second, and no clock skew.
+Each used the newest commit at its start, from `322051c8` to `c028b209`.
+
+| Run | Result |
+| --- | --- |
+| Seeds 6 to 9, 11, 13, 15, 16 and 18 | Only seed 9 failed, as above. It was not run again. |
+| Seeds 1 to 5 and 24 to 26, with loop disks and read errors | No violation |
+| The script with the starved coordinator | It passed five of five times at `ee84c2fe`. |
+| The eight planted bugs nearest to these changes | Seven broke their rules. `MarkedHolderIsDropped` did so only in a second run: in the first, the checker counted its removals as evictions after read errors. |
+| 300 new seeds of the random fault simulation | No violation |
+
+None of the 7 million requests lost a file or got a wrong answer.
+
+**Not traced.** With one core for each seed, `67e65ec4` also broke `operator` twice, in a `coordinators remove` and a `restore` that took over 90 s, and `availability` in seed 11. Neither recurred on two cores.
