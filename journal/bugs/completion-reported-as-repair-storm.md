@@ -47,4 +47,4 @@ This was first rejected, because it also cancels copies that never arrived. But 
 A disk that shows no other loss still gets the copy, since it looks like a new peer's, or like one that the write never reached. That completes the file's `target`, and never exceeds it.
 
 **Tests.** `TestWipedHolderGetsNoUnreportedInitialCopyAgain` fails without the fix. As an expected failure it had a holder without any other file; it now has one earlier file, where seed 19's had 258.
-`TestHolderWithoutLossesGetsUndeliveredCopyAfterReturn` keeps the former set-up.
+The former set-up [remains an expected failure](wiped-holder-gets-copy-again.md).

@@ -2,10 +2,12 @@ package shardleader
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/selwyn-commons/holdfast/internal/base/testutil"
 	"github.com/selwyn-commons/holdfast/internal/coordinator/catalog"
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
@@ -160,12 +162,19 @@ func TestWipedHolderGetsNoUnreportedInitialCopyAgain(t *testing.T) {
 	})
 }
 
-// An empty disk without a lost copy is that of a new peer, whose first write never arrived.
-func TestHolderWithoutLossesGetsUndeliveredCopyAfterReturn(t *testing.T) {
+// Without another lost copy, the leader cannot tell the wiped disk from one that the write never reached.
+func TestWipedHolderWithoutOtherLossGetsNoInitialCopyAgain(t *testing.T) {
 	runSimulation(t, layout{18, 6, 8, 4}, func(s *simulation) {
 		file, report := s.wipeLastHolder(7)
 		s.setOnline(true, report.PeerId)
 		time.Sleep(time.Minute)
-		s.requireTargetCopies(file)
+		var symptom error
+		switch copies := s.listDiskCopies(file); {
+		case len(copies) == 8 && slices.Contains(copies, report.PeerId):
+			symptom = fmt.Errorf("peer %d got its copy again beside 7 reachable ones", report.PeerId)
+		case len(copies) != 7:
+			s.t.Fatalf("the file is on peers %v after peer %d was wiped; expected no new holder", copies, report.PeerId)
+		}
+		testutil.ExpectFailure(s.t, "a wiped holder without another loss gets an unreported initial copy again", symptom)
 	})
 }
