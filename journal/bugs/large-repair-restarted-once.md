@@ -7,7 +7,7 @@ The logs have no warning. The gateway's window of parts in flight is the same as
 | Repeats of that case | Runs | Most bytes read twice |
 | --- | --- | --- |
 | With the race detector | 16 | 1.2 MB |
-| The same, ten at once on four cores | 9 | 1.1 MB |
+| The same, ten at once on four cores | 10 | 1.1 MB. One had not finished its copy after a minute. |
 | Without it | 20 | 0.2 MB |
 | 67e65ec4 | 16 | 0.3 MB |
 
