@@ -78,7 +78,8 @@ func (r *faultRun) startDelete(random *rand.Rand) {
 
 // beginQuietPeriod lets requests and outages of the coordinator end. The peers stay as they are.
 func (r *faultRun) beginQuietPeriod() {
-	r.isQuiet.Store(true)
+	// The lock orders this after every late request that the network has added to clients.
+	r.withLock(func() { r.isQuiet.Store(true) })
 	r.clients.Wait()
 	r.logEvent("a quiet period begins")
 }

@@ -136,13 +136,18 @@ func (n lossyNetwork) RouteToGateway(peerID uint64) (link.Caller, error) {
 		time.Sleep(latency)
 		defer time.Sleep(latency)
 		if request.Method == wire.DropSurplusHolder.ID {
-			n.run.withLock(func() { n.run.oracle.counts["requests to drop a surplus holder"]++ })
-			if !n.run.isQuiet.Load() && fault%lateDropPeriod == 0 {
-				request.Header = append([]byte(nil), request.Header...)
-				n.run.clients.Go(func() {
-					time.Sleep(time.Duration(fault % uint64(maxCallDelay)))
-					_, _ = gateway.Call(context.WithoutCancel(ctx), request)
-				})
+			var isLate bool
+			n.run.withLock(func() {
+				n.run.oracle.counts["requests to drop a surplus holder"]++
+				if isLate = !n.run.isQuiet.Load() && fault%lateDropPeriod == 0; isLate {
+					request.Header = append([]byte(nil), request.Header...)
+					n.run.clients.Go(func() {
+						time.Sleep(time.Duration(fault % uint64(maxCallDelay)))
+						_, _ = gateway.Call(context.WithoutCancel(ctx), request)
+					})
+				}
+			})
+			if isLate {
 				return link.Response{}, link.Errorf(link.CodeUnavailable, "the gateway of peer %d is paused", peerID)
 			}
 		}

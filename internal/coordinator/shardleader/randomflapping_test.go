@@ -14,17 +14,22 @@ import (
 	"github.com/selwyn-commons/holdfast/internal/protocol/wire"
 )
 
-const flappingStepCount = 150
+const (
+	flappingStepCount = 150
+	// minCoverageRuns is the default number of seeds, which together must reach every path of flappingCounts.
+	minCoverageRuns = 25
+)
 
 // flappingCounts shows which paths the seeds of one test have reached together.
-type flappingCounts struct{ sharedBatches, retainedStages, resumedStages atomic.Int64 }
+type flappingCounts struct{ runs, sharedBatches, retainedStages, resumedStages atomic.Int64 }
 
 // The ordinary schedule seldom returns holders during a transfer, so this one aims at that between its other faults.
 func TestRandomFlappingKeepsPromisesAndConverges(t *testing.T) {
 	var counts flappingCounts
 	t.Cleanup(func() {
 		t.Logf("%d shared batches, %d retained stages, %d resumed", counts.sharedBatches.Load(), counts.retainedStages.Load(), counts.resumedStages.Load())
-		if *faultSeed < 0 && *faultSeedCount >= 200 && min(counts.sharedBatches.Load(), counts.retainedStages.Load(), counts.resumedStages.Load()) == 0 {
+		// With the race detector each seed has a process of its own, so none has the totals.
+		if counts.runs.Load() >= minCoverageRuns && min(counts.sharedBatches.Load(), counts.retainedStages.Load(), counts.resumedStages.Load()) == 0 {
 			t.Error("no seed reached one of these paths")
 		}
 	})
@@ -32,6 +37,7 @@ func TestRandomFlappingKeepsPromisesAndConverges(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			// Only the layouts with three or four spare slots permit several destinations.
 			simulateFaults(t, uint64(seed/2*5+3+seed%2), func(r *faultRun) {
+				counts.runs.Add(1)
 				if r.runFlappingSchedule(&counts); r.oracle.firstViolation != nil {
 					t.Errorf("%s\n%+v, -seed %d", strings.Join(r.oracle.events, "\n"), r.cluster, seed)
 				}
